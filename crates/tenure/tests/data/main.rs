@@ -7,6 +7,8 @@ mod collections;
 mod follow;
 mod late_writes;
 #[cfg(feature = "valkey")]
+mod paging;
+#[cfg(feature = "valkey")]
 mod valkey;
 
 use std::process::{Command, Output};

@@ -1,0 +1,200 @@
+//! Collections that are larger than the cache, and than any value, beside `valkey-server`.
+
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+use tenure_conformance::{Server, Valkey, assert_same_keys};
+use tenure_fleet::{Config, Fleet, NodeId, Port};
+use tenure_resp::Value;
+
+use crate::{Cluster, TENURE, assert_ends};
+
+const MEMBERS: u32 = 100_000;
+
+/// With a cache of a small part of one collection.
+fn cluster_of(memory_bytes: u64) -> Cluster {
+    let (directory, any_key) = (TempDir::new().unwrap(), Port::reserve(0).unwrap());
+    let (init_flags, cache_bytes) = (vec!["--partitions=4".into()], 2 << 20);
+    let config = Config { init_flags, cache_bytes, memory_bytes, ..Config::new(TENURE, directory.path()) };
+    let mut fleet = Fleet::start(config).unwrap();
+    fleet.add_compute_with(&["--any-key-listen", &any_key.address.to_string()]).unwrap();
+    fleet.wait_until_ready().unwrap();
+    Cluster { fleet, any_key, directory }
+}
+
+/// Until it is answered with anything but a request to try again.
+fn insist(server: &mut impl Server, command: &str) -> Value {
+    let began = Instant::now();
+    loop {
+        match server.say(command) {
+            Value::Error(text) if text.starts_with(b"TRYAGAIN") && began.elapsed().as_secs() < 60 => {}
+            answer => return answer,
+        }
+    }
+}
+
+fn many(start: &str, numbers: impl Iterator<Item = u32>, item: impl Fn(u32) -> String) -> String {
+    numbers.fold(start.to_owned(), |command, number| command + " " + &item(number))
+}
+
+fn filling_commands() -> impl Iterator<Item = String> {
+    let thousands = (0..MEMBERS).step_by(1000).flat_map(|first| {
+        let numbers = first..first + 1000;
+        [
+            many("ZADD {a}scores", numbers.clone(), |number| {
+                format!("{} driver:{number}", number * 7919 % 50_021)
+            }),
+            many("SADD {b}set", numbers.clone(), |number| format!("rider:{number}")),
+            many("RPUSH {c}list", numbers.step_by(10), |number| {
+                format!("{number}{}", "x".repeat(number as usize % 900))
+            }),
+        ]
+    });
+    let entries = (1..500).map(|number| format!("XADD {{d}}stream {number}-1 n {}", "y".repeat(number)));
+    thousands.chain(entries).chain(
+        ["XGROUP CREATE {d}stream g 0", "XREADGROUP GROUP g c COUNT 300 STREAMS {d}stream >"].map(Into::into),
+    )
+}
+
+fn assert_sound(cluster: &Cluster) {
+    let checked = Command::new(TENURE).args(["check", "--pool", &cluster.fleet.pool()]).output().unwrap();
+    assert!(checked.status.success(), "{checked:?}");
+}
+
+fn pages_in(server: &mut impl Server) -> usize {
+    let (mut pages, mut snapshots) = (0, Vec::from_iter([0, 4096, 8192, 12288].map(|slot| (slot, 0))));
+    while let Some((slot, cursor)) = snapshots.pop() {
+        match insist(server, &format!("TENURE.SNAPSHOT {slot} 1 {cursor} 1000")).as_array() {
+            Some([Value::Integer(next), Value::Array(entries)]) => {
+                pages += entries.iter().filter(|entry| entry.as_array().unwrap().len() == 3).count();
+                snapshots.extend((*next >= 0).then_some((slot, *next)));
+            }
+            _ => snapshots.push((slot, 0)),
+        }
+    }
+    pages
+}
+
+#[test]
+fn large_collections_outlive_their_owners_and_leave_no_pages() {
+    let (mut cluster, valkey) = (cluster_of(128 << 20), Valkey::start(&["--databases", "1"]));
+    let (mut ours, mut theirs) = (cluster.connect(), valkey.connect());
+    let mut both = |command: &str| {
+        let (answer, expected) = (insist(&mut ours, command), theirs.say(command));
+        assert!(answer == expected, "{:.60}: {:.200}", command, format!("{answer:?}"));
+    };
+    filling_commands().for_each(|command| both(&command));
+    (0..2).for_each(|number| cluster.fleet.kill(NodeId::Compute(number)).unwrap());
+    let script =
+        "local\tn=0\tfor\ti=1,300\tdo\tn=n+redis.call('ZINCRBY',KEYS[1],1,'driver:'..i*331)\tend\treturn\tn";
+    for command in [
+        "ZRANK {a}scores driver:77777",
+        &many("ZMSCORE {a}scores", (0..MEMBERS).step_by(50), |number| format!("driver:{number}")),
+        &format!("EVAL {script} 1 {{a}}scores"),
+        "ZREMRANGEBYSCORE {a}scores 1000 9000",
+        "COPY {a}scores {a}copy",
+        "RENAME {a}scores {a}renamed",
+        "ZINCRBY {a}copy 5 driver:1",
+        "ZINTERCARD 2 {a}copy {a}renamed LIMIT 5000",
+        "EXPIRE {b}set 100000",
+        "PERSIST {b}set",
+        "SREM {b}set rider:5",
+        "LINSERT {c}list BEFORE 90000 new",
+        "LTRIM {c}list 1000 -1000",
+        "XTRIM {d}stream MAXLEN 400",
+    ] {
+        both(command);
+    }
+    let keys = ["{a}scores", "{a}copy", "{a}renamed", "{b}set", "{c}list", "{d}stream"].map(String::from);
+    assert_same_keys(&keys, &mut ours, &mut theirs);
+    assert!(pages_in(&mut ours) > 5000);
+    (0..2).for_each(|number| cluster.fleet.restart(NodeId::Compute(number)).unwrap());
+    assert_sound(&cluster);
+
+    for command in [
+        "RENAME {a}copy {a}renamed",
+        "SET {a}renamed plain",
+        "DEL {b}set",
+        "PEXPIRE {c}list 1",
+        "UNLINK {d}stream",
+    ] {
+        assert!(!matches!(insist(&mut ours, command), Value::Error(_)), "{command}");
+    }
+    let began = Instant::now();
+    while pages_in(&mut ours) > 0 {
+        assert!(began.elapsed() < Duration::from_secs(60), "pages are left");
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn large_collections_are_imported_and_are_saved_whole_while_they_change() {
+    let (cluster, restored, valkey) =
+        (cluster_of(128 << 20), cluster_of(128 << 20), Valkey::start(&["--databases", "1"]));
+    let mut source = valkey.connect();
+    filling_commands().for_each(|command| drop(source.say(&command)));
+    assert_ends(&cluster.run(&["import", "--from", &valkey.address().to_string()]), 0, "Imported 4 keys");
+    let keys = ["{a}scores", "{b}set", "{c}list", "{d}stream"].map(String::from);
+    assert_same_keys(&keys, &mut cluster.connect(), &mut source);
+
+    // Each step raises a member, and counts itself.
+    let step = "redis.call('ZINCRBY',KEYS[1],1,'driver:'..redis.call('INCR',KEYS[2])*7%100000)";
+    let (file, is_saved) = (cluster.directory.path().join("backup"), AtomicBool::new(false));
+    let (file, step) = (file.to_str().unwrap(), format!("EVAL {step} 2 {{a}}scores {{a}}steps"));
+    let mut writer = cluster.connect();
+    insist(&mut writer, &step);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_saved.load(Relaxed) {
+                assert_eq!(insist(&mut writer, &step), Value::Null);
+            }
+        });
+        let saved = cluster.run(&["backup", file]);
+        is_saved.store(true, Relaxed);
+        assert_ends(&saved, 0, "Saved 5 keys");
+    });
+    let mut ours = restored.connect();
+    assert_ends(&restored.run(&["restore", file]), 0, "Restored 5 keys");
+    let steps: u32 = ours.say("GET {a}steps").as_text().unwrap().parse().unwrap();
+    (0..steps).for_each(|_| drop(source.say(&step)));
+    assert_same_keys(&keys, &mut ours, &mut source);
+
+    ours.say("SADD {b}set late");
+    assert_ends(&restored.run(&["restore", file, "--only-missing"]), 0, "5 of them existed");
+    assert_eq!(ours.say("SISMEMBER {b}set late"), Value::Integer(1));
+    assert_ends(&restored.run(&["restore", file, "--overwrite"]), 0, "Restored 5 keys");
+    assert_same_keys(&keys, &mut ours, &mut source);
+    assert_eq!(ours.say("DBSIZE"), Value::Integer(5));
+    assert_sound(&restored);
+}
+
+#[test]
+fn collections_shrink_in_a_full_pool_and_give_their_room_back() {
+    let cluster = cluster_of(24 << 20);
+    let (mut ours, padding) = (cluster.connect(), "x".repeat(120));
+    let add = |first: u32| {
+        many("ZADD {a}scores", first..first + 200, |number| format!("{number} {number}{padding}"))
+    };
+    let push = |first: u32| many("RPUSH {a}list", first..first + 200, |number| format!("{number}{padding}"));
+    let mut commands = (0..).step_by(200).flat_map(|first| [add(first), push(first)]);
+    let refusal = commands
+        .find_map(|command| Some(insist(&mut ours, &command)).filter(|answer| answer.as_integer().is_none()));
+    assert!(matches!(&refusal, Some(Value::Error(text)) if text.starts_with(b"OOM")), "{refusal:?}");
+    while ours.say("LLEN {a}list").as_integer() > Some(1000) {
+        for command in
+            ["ZPOPMIN {a}scores", "LPOP {a}list", "ZREMRANGEBYRANK {a}scores 100 299", "LTRIM {a}list 200 -1"]
+        {
+            let answer = insist(&mut ours, command);
+            assert!(!matches!(answer, Value::Error(_)), "{command}: {answer:?}");
+        }
+    }
+    let began = Instant::now();
+    while insist(&mut ours, &add(1 << 30)) != Value::Integer(200) {
+        assert!(began.elapsed() < Duration::from_secs(60), "the pool is still full");
+        thread::sleep(Duration::from_millis(100));
+    }
+    assert_sound(&cluster);
+}
