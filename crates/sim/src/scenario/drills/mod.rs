@@ -7,6 +7,7 @@ mod forwarding;
 mod hidden;
 mod losses;
 mod members;
+mod merges;
 mod news;
 mod owners;
 mod pages;
@@ -146,6 +147,8 @@ pub enum Drill {
     LostAnswers,
     /// A drill: values with pages are changed, read, moved and replaced, while owners change
     Pages,
+    /// A drill: a collection fills the pool and shrinks again, while its owners die in mid-merge
+    Merges,
     /// A drill: frees are cut short a thousand times
     CutFrees,
     /// A drill: one machine's wall clock after another is hours wrong
@@ -171,7 +174,7 @@ impl Drill {
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
             DisjointQuorums | ReturnToTheOriginal => Some(2),
             LaggingCheck | StoppedInADrain => Some(2),
-            LargeIndex | SharedNames | Repeats | Pages => None,
+            LargeIndex | SharedNames | Repeats | Pages | Merges => None,
             StaleDeclaration | UnpublishedDeclaration => Some(2),
             RestartBesideTheDead | MissedByOne | WronglySuspended | LiftedInPart => Some(2),
             LossInAMove | SplitInAMove | RivalDeclarations | UnheardDrain => Some(2),
@@ -282,6 +285,7 @@ impl Drill {
             Drill::Repeats => repeats::send_again(cluster).await,
             Drill::GivenUpWrites => forwarding::give_up_and_write_again(cluster).await,
             Drill::LostAnswers => forwarding::count_through_lost_answers(cluster).await,
+            Drill::Merges => merges::merge_through_crashes(cluster).await,
             Drill::Pages => pages::keep_pages_with_their_heads(cluster).await,
             Drill::CutFrees => cluster.cast(&Cues::default(), stranding::lose_every_write).await,
         }
