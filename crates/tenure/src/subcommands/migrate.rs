@@ -2,12 +2,13 @@
 
 use std::io::{self, Write};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tenure_partition::{Migrated, copy_indices, migrate};
-use tenure_pool::{MigrationOptions, Pool, PoolError, PoolName, Wanted};
+use tenure_pool::{MigrationOptions, Pool, PoolError, PoolName, Wanted, newest_level};
 
 use super::patience::Patience;
 use crate::flags::PoolArgs;
+use crate::survey::nodes_below;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,6 +43,7 @@ pub fn run(args: Args) -> Result<()> {
         let migrated = args.patience.retry(attempt).await?;
         let pool = Pool::open_now(&addresses, &secrets).await?;
         insist_on(&pool, wanted, rename)?;
+        insist_on_readers(&pool).await?;
         let is_renamed = match rename {
             Some(name) => pool.rename(name).await?,
             None => false,
@@ -62,6 +64,20 @@ pub fn run(args: Args) -> Result<()> {
     let naming =
         rename.map(|name| format!(" Give every node and command --pool-name {name}.")).unwrap_or_default();
     Ok(writeln!(io::stdout(), "{outcome}: level {level}, {layout:?}.{naming}{advice}")?)
+}
+
+/// This only spares clients an error: a node that it misses stops by itself (C17).
+async fn insist_on_readers(pool: &Pool) -> Result<()> {
+    let level = newest_level();
+    let behind = if pool.level() < level { nodes_below(pool, level).await? } else { Vec::new() };
+    ensure!(
+        behind.is_empty(),
+        "these compute nodes cannot read level {level}: {}. Restart them with this release, and run this again; the \
+         pool stays at level {}",
+        behind.join(", "),
+        pool.level()
+    );
+    Ok(())
 }
 
 /// A pool that is being renamed may have no name yet, or its new one already.

@@ -14,7 +14,7 @@ use serde::Serialize;
 use tenure_control::{CellId, Node, Overview, State, View, inspect};
 use tenure_host::sleep;
 use tenure_partition::{Wholeness, exposed_bytes, zone_warning};
-use tenure_pool::{MemberId, Pool};
+use tenure_pool::{Level, MemberId, Pool};
 use tenure_tls::Trust;
 
 use self::counters::{Counters, HotKey};
@@ -99,6 +99,8 @@ struct ComputeNode {
     state: &'static str,
     planner: bool,
     threads: usize,
+    /// The newest that it reads.
+    level: Option<Level>,
     partitions: u32,
     requests_per_second: u64,
     pool_bytes_per_second: u64,
@@ -250,6 +252,14 @@ async fn memory_node(pool: &Pool, member: MemberId) -> MemoryNode {
 }
 
 /// Two looks at the board. One alone would show a fleet that has crashed as it last was.
+/// The addresses of the running compute nodes that do not read `level`.
+pub async fn nodes_below(pool: &Pool, level: Level) -> Result<Vec<String>> {
+    let board = Board::watch(pool).await?;
+    let below =
+        board.now.reports.iter().filter(|&(&cell, report)| report.newest_level < level && board.beats(cell));
+    Ok(below.map(|(_, report)| report.identity.address.clone()).collect())
+}
+
 struct Board {
     before: Overview,
     now: Overview,
@@ -284,6 +294,7 @@ impl Board {
             state,
             planner: self.now.view.planner().is_some_and(|planner| planner.identity.node == node.id),
             threads: node.workers.len(),
+            level: reports.iter().map(|report| report.newest_level).min(),
             partitions,
             requests_per_second: reports.iter().map(|report| u64::from(report.requests_per_second)).sum(),
             pool_bytes_per_second: reports.iter().map(|report| report.pool_bytes_per_second).sum(),

@@ -8,6 +8,7 @@ mod descriptors;
 mod dev;
 mod flags;
 mod giving_up;
+mod levels;
 mod lifts;
 mod load;
 mod migration_faults;
