@@ -164,8 +164,10 @@ impl<H: Holder> Mover<H> {
     }
 
     /// A takeover reads what the trial does, and over links as bad as the owner's it would stop the keys for seconds.
+    /// But the links of all may be slow, so each failure allows the next trial as long again.
     async fn would_do_better(&self, partition: PartitionId, owner: Option<CellId>) -> bool {
-        timeout(OUT_OF_REACH, self.holder.could_serve(partition)).await == Some(true)
+        let failures = self.shared.with_watch(|watch| watch.failures(partition));
+        timeout(OUT_OF_REACH * (1 + failures), self.holder.could_serve(partition)).await == Some(true)
             && owner.is_none_or(|cell| self.shared.with_watch(|watch| watch.still_fails(cell, partition)))
     }
 

@@ -377,7 +377,9 @@ impl Watch {
         let is_settled = !has_failed && holder.is_some_and(|cell| cell != me && !self.still_fails(cell, at));
         let is_named = case.seats.iter().any(|seat| seat.reading.is_some() && seat.names(None) == Some(me));
 
-        let due = || votes().filter(|(_, overdue)| overdue.by >= turn && !self.me.is_leaving);
+        // A leaver takes only what it was given, and failed to open. It can hand that on without anyone's being deposed.
+        let may_take = !self.me.is_leaving || holder == Some(me);
+        let due = || votes().filter(|(_, overdue)| overdue.by >= turn && may_take);
         let due_since = (due().count() >= majority).then(|| case.due_since.unwrap_or(now));
         let confirmed =
             || due().filter(|(seat, _)| due_since.is_some_and(|since| seat.was_read_since(since)));
@@ -455,6 +457,11 @@ impl Watch {
         let seats = self.seating.around(at).1.iter();
         seats.filter_map(|&member| self.heard_beats.overdue(member, cell, at..at + 1, now)).count()
             >= self.seating.majority
+    }
+
+    /// How many of this worker's takeovers of the partition have failed in a row.
+    pub fn failures(&self, at: PartitionId) -> u32 {
+        self.cases.get(&at).map_or(0, |case| case.failures)
     }
 
     /// False once the worker has taken back its mark on the partition.
