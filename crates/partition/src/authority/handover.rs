@@ -30,6 +30,8 @@ const SLOWEST_POLL: Duration = Duration::from_millis(32);
 const FOLLOWING: Duration = Duration::from_millis(50);
 /// A receiver posts its offers together, so this long after a majority the last is there, or will not come.
 const LAST_OFFER: Duration = Duration::from_millis(100);
+/// A giver sends its promises together. A seat that has none this long after the first is left to a takeover.
+const OTHER_PROMISES: Duration = Duration::from_millis(500);
 /// The longest that a giver takes to move its promises.
 const GIVING: Duration = Duration::from_secs(2);
 const PRELOAD_ATTEMPTS: usize = 3;
@@ -105,9 +107,8 @@ impl Offering {
         let Offering { site, bid, mut recovery } = self;
         let (segments, pool, id) = (&*site.segments, &site.segments.pool, recovery.id);
         let (seats, newest_root) = (recovery.root.seats.members(), Cell::new(recovery.root));
-        // Once the giver has moved one promise it will not answer again, so the others are worth waiting for.
-        let was_given = Cell::new(false);
-        let is_over = || now() >= deadline || !is_wanted() && !was_given.get();
+        // Once the giver has moved one promise it will not answer again, so the others are worth a short wait.
+        let given_at = Cell::new(None::<Instant>);
         let await_promise = async |member| {
             let lease = site.leases.hold(member).await?;
             let promise = Promise { bid, lease: Some(lease.id()) };
@@ -115,7 +116,9 @@ impl Offering {
             let offer = write_offer(pool, id, &lease, &old, promise).await?;
             let (offered_at, mut last_look_at) = (now(), None);
             loop {
-                if last_look_at.is_none() && is_over() {
+                if let Some(given_at) = given_at.get() {
+                    last_look_at = Some(given_at + OTHER_PROMISES + 2 * (offered_at - began));
+                } else if last_look_at.is_none() && (now() >= deadline || !is_wanted()) {
                     hooks::probe("authority: an offer was withdrawn");
                     let began = now();
                     write_offer(pool, id, &lease, &offer, Promise::default()).await?;
@@ -126,7 +129,7 @@ impl Offering {
                 let sighting = Sighting::read(pool, id, member, &lease.link().await?).await?;
                 // Only the giver can have written this bid, and only trusted seats count.
                 if sighting.seat.promise == promise && sighting.is_trusted() {
-                    was_given.set(true);
+                    given_at.update(|first| first.or(Some(now())));
                     return Ok(Held { sighting, lease });
                 }
                 if sighting.seat.promise.bid.epoch >= bid.epoch {
@@ -256,7 +259,7 @@ async fn read_offer(pool: &Pool, id: PartitionId, lease: &Lease) -> Result<Bytes
     read.await.map_err(|lost| pool.unreachable(member, lost))
 }
 
-/// Offers are advice, so a lost race or a lost reply needs no settling.
+/// Offers are advice, so a lost race needs no settling. After a lost reply the giver may see it all the same.
 async fn write_offer(
     pool: &Pool,
     id: PartitionId,
@@ -269,8 +272,8 @@ async fn write_offer(
         .cas(pool.seat_address(lease.member(), id) + u64::from(OFFER_AT), OFFER_BYTES, old, new.clone())
         .await
     {
-        Ok(true) => Ok(new),
-        _ => Err(Error::TimedOut("the offer word")),
+        Ok(true) | Err(_) => Ok(new),
+        Ok(false) => Err(Error::TimedOut("the offer word")),
     }
 }
 
