@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use tenure_host::{Instant, Signal, prefetch};
 use tenure_orders::gauge::Charge;
-use tenure_orders::{Answer, Order, Ordered, Work};
+use tenure_orders::{Answer, Made, Order, Ordered, Work};
 
 use crate::channel::numbers::Number;
 use crate::client::{Connection, Ticket};
@@ -31,6 +31,7 @@ pub type Operations = Vec<Box<Operation>>;
 /// Always boxed, because it changes hands about ten times.
 pub struct Operation {
     pub(crate) order: Order,
+    pub(crate) made: Made,
     pub(crate) origin: Origin,
     /// A `GET` of a hot key, which may share one question with others of its session.
     pub(crate) may_share: bool,
@@ -50,9 +51,10 @@ pub struct Operation {
 impl Operation {
     #[inline]
     pub(crate) fn new(order: Order, origin: Origin, serial: u64, timing: Timing) -> Box<Operation> {
-        let (may_share, held_since, is_in_doubt, was_overtaken, number, charge) = Default::default();
+        let (made, may_share, held_since, is_in_doubt, was_overtaken, number, charge) = Default::default();
         Box::new(Operation {
             order,
+            made,
             origin,
             may_share,
             serial,
@@ -78,6 +80,16 @@ impl Ordered for Operation {
     #[inline(always)]
     fn order(&self) -> &Order {
         &self.order
+    }
+
+    #[inline]
+    fn made(&self) -> &Made {
+        &self.made
+    }
+
+    #[inline]
+    fn made_mut(&mut self) -> &mut Made {
+        &mut self.made
     }
 
     #[inline]

@@ -18,7 +18,7 @@ pub mod wire;
 mod work;
 
 pub use failure::Failure;
-pub use order::{Answer, Answered, Order, Ordered, Sending};
+pub use order::{Answer, Answered, Made, Order, Ordered, Sending};
 pub use routes::{Layout, Lister, Node, NodeId, PartitionId, Placement, Route, Routes};
 pub use scratch::Scratch;
 pub use script_changes::{ScriptChanges, keep_script};

@@ -55,9 +55,25 @@ pub enum Answer {
     Unknown,
 }
 
+/// What an order's latest execution has made. It is the owner's, and lies beside the order because a store moves its jobs
+/// about, which is slow if they are large.
+#[derive(Default)]
+pub struct Made {
+    /// `None` if the execution was skipped.
+    pub reply: Option<Bytes>,
+    /// The reply is known to be no error. By the time that it is handed on, looking would be a miss in the processor's cache.
+    pub has_succeeded: bool,
+    /// The content of the bulk string that the reply only begins.
+    pub long_value: Option<Box<Bytes>>,
+    /// What the owner counts for it.
+    pub counted_bytes: u32,
+}
+
 /// An order of the owner's own node, which carries what its front needs to know when it is handed back.
 pub trait Ordered: 'static {
     fn order(&self) -> &Order;
+    fn made(&self) -> &Made;
+    fn made_mut(&mut self) -> &mut Made;
     /// Whether its client's connection has closed.
     fn is_abandoned(&self) -> bool;
     /// A hint that it will soon be answered.
@@ -67,15 +83,11 @@ pub trait Ordered: 'static {
 pub struct Answered<O> {
     pub ordered: Box<O>,
     pub answer: Answer,
-    /// The reply is known to be no error. By now, looking would be a miss in the processor's cache.
-    pub has_succeeded: bool,
-    /// The content of the bulk string that the reply only begins.
-    pub long_value: Option<Box<Bytes>>,
 }
 
 impl<O> Answered<O> {
     #[inline]
     pub fn new(ordered: Box<O>, answer: Answer) -> Answered<O> {
-        Answered { ordered, answer, has_succeeded: false, long_value: None }
+        Answered { ordered, answer }
     }
 }

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use tenure_host::{Signal, end_of_turn, hooks};
 use tenure_orders::gauge::Charge;
 use tenure_orders::wire::{Permit, ToFront};
-use tenure_orders::{Answer, Order, PartitionId};
+use tenure_orders::{Answer, Made, Order, PartitionId};
 
 use crate::fence::Rank;
 use crate::overtaking::Credit;
@@ -33,6 +33,7 @@ impl ShutOut {
 /// A caller's order.
 pub struct Remote {
     pub order: Order,
+    pub made: Made,
     pub id: u32,
     pub permit: Option<Permit>,
     pub caller: Rc<Caller>,

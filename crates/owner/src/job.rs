@@ -6,14 +6,13 @@ use std::rc::{Rc, Weak};
 use bytes::{Bytes, BytesMut};
 use tenure_commands::{Access, STRING};
 use tenure_host::{prefetch, spawn};
-use tenure_orders::{Answer, Answered, Order, Ordered, Work};
+use tenure_orders::{Answer, Answered, Made, Order, Ordered, Work};
 use tenure_resp::Reply;
 use tenure_store::{BUDGET_BYTES, Keys, Outcome, Receipt, Refusal, Sending};
 
 use crate::caller::{Remote, ShutOut};
 use crate::execution::{Progress, execute};
 use crate::owner::{Neighbour, Owner};
-use crate::replies::ReplyCharge;
 
 const LONG_REPLY_BYTES: usize = 8 << 20;
 const FORGOTTEN: Bytes =
@@ -33,22 +32,28 @@ impl<N: Neighbour> Source<N> {
             Source::Caller(remote) => &remote.order,
         }
     }
+
+    #[inline]
+    fn made(&self) -> &Made {
+        match self {
+            Source::Neighbour(ordered) => ordered.made(),
+            Source::Caller(remote) => &remote.made,
+        }
+    }
+
+    #[inline]
+    fn made_mut(&mut self) -> &mut Made {
+        match self {
+            Source::Neighbour(ordered) => ordered.made_mut(),
+            Source::Caller(remote) => &mut remote.made,
+        }
+    }
 }
 
-/// What an execution has made.
-#[derive(Default)]
-struct Made {
-    /// `None` if it was skipped.
-    reply: Option<Bytes>,
-    has_succeeded: bool,
-    long_value: Option<Box<Bytes>>,
-    charge: Option<ReplyCharge>,
-}
-
+/// Keep it to three words. See [`Made`].
 pub struct Job<N: Neighbour> {
     owner: Weak<Owner<N>>,
     source: Source<N>,
-    made: Made,
 }
 
 impl<N: Neighbour> Owner<N> {
@@ -58,10 +63,7 @@ impl<N: Neighbour> Owner<N> {
         if let Work::Listing(listing) = source.order().work {
             return spawn(self.clone().list(source, listing));
         }
-        self.store.submit(
-            source.order().partition,
-            Job { owner: Rc::downgrade(self), source, made: Made::default() },
-        );
+        self.store.submit(source.order().partition, Job { owner: Rc::downgrade(self), source });
     }
 
     /// S16: not if it could overtake an order that will be sent again, or its front may have given up on it.
@@ -79,27 +81,20 @@ impl<N: Neighbour> Owner<N> {
         }
     }
 
-    pub(crate) fn answer(&self, source: Source<N>, answer: Answer) {
-        self.answer_with(source, answer, Made::default());
-    }
-
     #[inline]
-    fn answer_with(&self, source: Source<N>, answer: Answer, made: Made) {
-        if !matches!(answer, Answer::Reply(_)) {
-            self.shut_out_of(&source).add(source.order());
-        }
-        let Made { has_succeeded, long_value, charge, .. } = made;
+    pub(crate) fn answer(&self, mut source: Source<N>, answer: Answer) {
+        let counted_bytes = match (&answer, std::mem::take(&mut source.made_mut().counted_bytes)) {
+            (Answer::Reply(reply), 0) => self.replies.count(reply.len()),
+            (Answer::Reply(_), counted_bytes) => counted_bytes,
+            (_, counted_bytes) => {
+                self.shut_out_of(&source).add(source.order());
+                counted_bytes
+            }
+        };
+        let charge = self.replies.charge_for(counted_bytes);
         match source {
-            Source::Neighbour(ordered) => {
-                self.answer_neighbour(Answered { ordered, answer, has_succeeded, long_value }, charge)
-            }
-            Source::Caller(remote) => {
-                let charge = match &answer {
-                    Answer::Reply(reply) => charge.or_else(|| self.replies.charge(reply.len())),
-                    _ => None,
-                };
-                remote.answer(answer, charge)
-            }
+            Source::Neighbour(ordered) => self.answer_neighbour(Answered { ordered, answer }, charge),
+            Source::Caller(remote) => remote.answer(answer, charge),
         }
     }
 
@@ -110,8 +105,9 @@ impl<N: Neighbour> Owner<N> {
 
     #[inline]
     fn made(&self, reply: Bytes, long_value: Option<Box<Bytes>>) -> Made {
-        let charge = self.replies.charge(reply.len() + long_value.as_ref().map_or(0, |value| value.len()));
-        Made { has_succeeded: !reply.starts_with(b"-"), reply: Some(reply), long_value, charge }
+        let counted_bytes =
+            self.replies.count(reply.len() + long_value.as_ref().map_or(0, |value| value.len()));
+        Made { has_succeeded: !reply.starts_with(b"-"), reply: Some(reply), long_value, counted_bytes }
     }
 }
 
@@ -191,16 +187,19 @@ impl<N: Neighbour> tenure_store::Operation for Job<N> {
                 Some(progress) => suspend(keys, progress, reply.into()),
             }
         };
-        self.made = owner.made(reply, long_value);
+        *self.source.made_mut() = owner.made(reply, long_value);
     }
 
     fn reply_bytes(&self) -> usize {
-        self.made.charge.as_ref().map_or(0, ReplyCharge::bytes)
+        self.source.made().counted_bytes as usize
     }
 
     #[inline]
     fn forget_reply(&mut self) {
-        self.made = Made::default();
+        let Made { counted_bytes, .. } = std::mem::take(self.source.made_mut());
+        if counted_bytes > 0 {
+            drop(self.owner.upgrade().map(|owner| owner.replies.charge_for(counted_bytes)));
+        }
     }
 
     #[inline]
@@ -223,30 +222,32 @@ impl<N: Neighbour> tenure_store::Operation for Job<N> {
     }
 
     fn reply(&self) -> Option<Cow<'_, [u8]>> {
-        self.made.reply.as_deref().map(Cow::from)
+        self.source.made().reply.as_deref().map(Cow::from)
     }
 
     fn replay(&mut self, receipt: Receipt) {
+        self.forget_reply();
         let Some(owner) = self.owner.upgrade() else { return };
         let reply = match receipt {
             Receipt::Reply(reply) => reply,
             Receipt::Refusal(text) => owner.scratch.error(text),
             Receipt::Forgotten => FORGOTTEN,
         };
-        self.made = owner.made(reply, None);
+        *self.source.made_mut() = owner.made(reply, None);
     }
 
     #[inline]
     fn finish(mut self, outcome: Outcome) {
         let Some(owner) = self.owner.upgrade() else { return };
-        let answer = match (outcome, self.made.reply.take()) {
+        let answer = match (outcome, self.source.made_mut().reply.take()) {
             (Outcome::Done, Some(reply)) => {
-                return owner.answer_with(self.source, Answer::Reply(reply), self.made);
+                return owner.answer(self.source, Answer::Reply(reply));
             }
             (Outcome::Done | Outcome::NotOwner, _) => Answer::Returned,
             (Outcome::Refused(refusal), _) => owner.answer_to(&refusal),
             (Outcome::Unknown, _) => Answer::Unknown,
         };
+        self.forget_reply();
         owner.answer(self.source, answer);
     }
 }

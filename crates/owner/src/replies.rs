@@ -34,12 +34,18 @@ impl Replies {
         self.made_bytes[0].get() + self.made_bytes[1].get()
     }
 
-    /// `None` for a reply that is too short to be counted.
+    /// Returns what it has counted, which is nothing for a free reply. That must become a [`Replies::charge_for`].
     #[inline]
-    pub fn charge(self: &Rc<Self>, bytes: usize) -> Option<ReplyCharge> {
-        self.made_bytes[Length::of(bytes)? as usize].update(|made| made + bytes);
+    pub fn count(&self, bytes: usize) -> u32 {
+        let Some(length) = Length::of(bytes) else { return 0 };
+        self.made_bytes[length as usize].update(|made| made + bytes);
         self.set_gates();
-        Some(ReplyCharge { replies: self.clone(), bytes })
+        bytes as u32
+    }
+
+    #[inline]
+    pub fn charge_for(self: &Rc<Self>, counted_bytes: u32) -> Option<ReplyCharge> {
+        (counted_bytes > 0).then(|| ReplyCharge { replies: self.clone(), bytes: counted_bytes as usize })
     }
 
     pub fn note_draining(&self, bytes: usize) {

@@ -66,7 +66,14 @@ impl<N: Neighbour> Owner<N> {
             match message {
                 ToOwner::Order { id, order, permit } => {
                     let _charge = self.orders.take(bytes + order.work.bookkeeping_bytes());
-                    self.take(Remote { order, id, permit, caller: caller.clone(), _charge });
+                    self.take(Remote {
+                        order,
+                        made: Default::default(),
+                        id,
+                        permit,
+                        caller: caller.clone(),
+                        _charge,
+                    });
                 }
                 ToOwner::Notice(Notice::Opening { front, number, sender }) => {
                     caller.rank.get_or_init(|| self.fences.open(front, number));

@@ -83,7 +83,7 @@ mod tests {
             id,
             session,
             answer: Answer::Unknown,
-            charge: replies.charge(bytes),
+            charge: replies.charge_for(replies.count(bytes)),
         };
         let released =
             |window: &mut Window| Vec::from_iter(std::iter::from_fn(|| Some(window.release()?.id)));

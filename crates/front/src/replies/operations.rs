@@ -91,7 +91,8 @@ fn give(front: &Front, answered: Answered<Operation>) {
     if is_put_off(front, &answered) {
         return put_off(front, answered.ordered);
     }
-    let Answered { ordered: operation, answer, has_succeeded, long_value } = answered;
+    let Answered { ordered: mut operation, answer } = answered;
+    let (has_succeeded, long_value) = (operation.made.has_succeeded, operation.made.long_value.take());
     let (order, is_refused) = (&operation.order, matches!(answer, Answer::Refused(_)));
     match (&operation.origin, answer) {
         (_, Answer::Unknown) => front.doubts.add(operation),
@@ -128,7 +129,8 @@ fn is_put_off(front: &Front, answered: &Answered<Operation>) -> bool {
     let Origin::Client(connection, ticket) = &answered.ordered.origin else { return false };
     let lacks_room = match &answered.answer {
         Answer::Reply(reply) => {
-            let bytes = reply.len() + answered.long_value.as_ref().map_or(0, |value| value.len());
+            let bytes =
+                reply.len() + answered.ordered.made.long_value.as_ref().map_or(0, |value| value.len());
             *ticket > connection.output.borrow().first_awaited() && client::lacks_room_for_early(front, bytes)
         }
         Answer::Unknown => false,
@@ -144,7 +146,7 @@ fn put_off(front: &Front, mut read: Box<Operation>) {
         unreachable!("only clients' replies have an order")
     };
     let (connection, ticket) = (connection.clone(), *ticket);
-    read.held_since = None;
+    (read.held_since, read.made) = Default::default();
     connection.raise_barrier();
     connection.overtaking.borrow_mut().put_off(ticket, read);
     front.clients.want_write(&connection);
