@@ -6,11 +6,11 @@ hid that only while the client did not come back.
 | Option | Why not, or what it costs |
 |---|---|
 | Reset the socket | A proxy or a frozen node still holds the bytes. |
-| An id for each write in the log, so that an heir can tell | It would also make the outcome known, but changes the stored format and every append. |
+| An id for each write in the log, so that an heir can tell | It would also make the outcome known, but changes the stored format and every append. [Added later](repeating-forwarded-writes.md), beside the fence. |
 | Refuse the slot until the old channel answers | It may never. |
 | A new channel ends the old one | Not enough: the partition can leave and come back with no new channel opened. |
 | Each order names the partition's epoch | A round trip more for every pair of worker and partition. |
-| **A new channel ends the old, and an order says how many arrivals its sender has heard of** | Built (`channel/fence.rs`). The first write on a channel, or after an arrival, may be asked for again. |
+| **A new channel ends the old, and an order says how many arrivals its sender has heard of** | Built (`owner/src/fence.rs`). The first write after an arrival may be sent back. |
 
 These were weighed on paper. The permit is looked at when the store executes the write, because two channels of one worker can reach different threads.
 

@@ -10,7 +10,7 @@ so a node has two signs: whatever held the bytes up also silenced their connecti
 | Send a byte, which a closed socket answers with a reset | RESP2 has none that a client ignores. Some firewalls turn urgent data into plain data. |
 | Refuse every write that comes with a hang-up | It ends `nc -N`, and misses a hang-up that is a moment behind. |
 | Make every write wait for a hang-up | Busy connections would pay, though they cannot be late. |
-| **After 150 ms of silence, the first write waits, and a hang-up within a second bars all writes** | Built. |
+| **After 150 ms of silence, the first write waits, and a hang-up within a second bars all writes** | Built. Since [B175](bugs/B175-write-behind-window-lands-late.md), any hang-up that is no early half-close does. |
 
 The others were weighed on paper. TCP retransmits after 200 ms at the soonest, so any loss that outlasts a time-out is such a silence.
 
@@ -19,7 +19,8 @@ for an acknowledgement. The node sends one at once, and reads ahead in spells of
 
 ## Between nodes
 
-The sender knows whether its client is still there, so the owner asks. It drops the first write after a silence, and every order behind it, until the sender restarts from that write.
+The sender knows whether its client is still there, so the owner asks. At first it dropped the first write after a silence, and every order behind it, until the sender restarted from that write.
+[Asking](#asking-the-front) has replaced that.
 
 | Option | Why not, or what it costs |
 |---|---|
@@ -44,18 +45,29 @@ If the key has been written since by another way, the write goes back (`worker/r
 | Hold the key at the owner until the sender confirms | It would cover hot keys too, but a slow link would then stop the key for everyone. On paper. |
 | Drop and restart, as for a silence | Under overload each hot key would have the whole channel sent again. On paper. |
 
+### Asking the front
+
+The second crossing was trusted, and could be late too. We meant simply to refuse it, but on paper that does not end. A write that waited 40 ms for a takeover is never young again, and on a hot key it is always overtaken.
+So every move would have given errors on the busiest keys, and each refusal costs a connection.
+
+Holding the key is exact: the write's place is fixed before its front is asked, so a client that is still there has written nothing ahead of it. We had rejected it as stopping the key for everyone.
+But questions overlap, so it delays the key by a round trip and does not slow it; other sessions' reads pass; and a front that once takes over 0.5 s is not waited for until it has been quick again.
+Only then is the write sent back, and the second time refused.
+
+That made the rule for silences needless, but for one case: a front whose machine was paused does not know its writes' ages. So after a silence its times are ignored until it has answered a question,
+and only keys that were written meanwhile are asked about. The front's word goes ahead of its queued orders, since the owner may have no room for those.
+A scan counts as a write of its whole partition, because a flush also covers the keys that it does not find.
+
 ## Costs
 
 - The first write after 150 ms of quiet takes 0.5 ms longer, or 3 ms if 1,200 bytes came with it, or up to 50 ms if its client goes on sending fast. Reads and busy connections pay nothing.
-- The first forwarded write after 150 ms of quiet on its channel is sent twice, and so are the orders that follow it within a round trip.
-- That write also waits for a reading of the pool's clocks, 100 ms at most ([B137](bugs/B137-woken-machine-forwards.md)).
-- Each write notes its keys in a table of 768 KiB a thread. A forwarded write that is over 40 ms old, to a key that others write, crosses twice and stalls its lane meanwhile. Throughput was not measured.
-- No write crosses a link that stalls for 150 ms in every round trip. Those get `TRYAGAIN` after 3 s.
+- Each write notes its keys in a table of 768 KiB a thread. A forwarded write that is over 40 ms old or follows a silence, to a key that others write, holds that key for a round trip
+  and a reading of the pool's clocks ([B137](bugs/B137-woken-machine-forwards.md)). Throughput was not measured.
 - A client that is quiet, writes, and closes without waiting for the reply gets `TRYAGAIN`, or never hears of it.
 
 ## What is left
 
 No node can tell these from a client that is still waiting: a hang-up that is later than the wait or never comes; a client's link that delays everything evenly, with no silence;
 and a connection's first request, if the connection is itself made late. A library that waits for the reply to a greeting cannot meet the last.
-Between nodes, a write to a contended key is trusted on its second crossing unless that meets a silence. `tests/known-bugs/run BINARY B75` shows this and the first.
+`tests/known-bugs/run BINARY B75` shows the first.
 By the code, a write's age counts from when its node took it, so one that waited over 160 ms in its client's socket can pass for young.

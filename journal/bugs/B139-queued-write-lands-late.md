@@ -1,6 +1,6 @@
 # B139: a write that queues between two nodes lands after its client gave up, and puts an old value back
 
-- **Status.** Fixed, except on a key that others keep writing. It shows on 0.3.0 too.
+- **Status.** Fixed, in two steps. It shows on 0.3.0 too.
 - **Found by** testing the premise of [the guard against late writes](../late-writes.md), that whatever holds a write up also silences its channel. A queue does not. No fault is needed.
 - **Shows as** acknowledged `SET`s being undone: after 188 of 246, 145 of 215 and 141 of 215 time-outs, and after none in a fourth run. Other clients were writing values of 1 MB through the same any-key port.
   The client had the manual's time-out of 0.2 s, closed its connection, and wrote a newer value through another node. With the large values sent straight to the owner, none of 84 was undone.
@@ -12,8 +12,10 @@
 - **What failed.** The sender's look alone left 1 of 243 undone.
 - **Test.** `given_up::late::a_write_that_queues_for_a_narrow_link_does_not_run_once_its_client_has_gone`, with the queue in the node and in the sockets.
   `writes_cross_a_slow_link_to_a_key_that_others_keep_writing` guards against the fix starving a hot key.
-- **Left.** `late_write_lands --between-nodes`: a write to a key that others keep writing is trusted on its second crossing.
-- **Why no small fix is left.** News of a hang-up crosses the same link, behind the write. So when the write arrives, and the key has been written since it left, the owner cannot tell another client's write from this client's next.
+- **Left at first.** `late_write_lands --between-nodes`: a write to a key that others keep writing was trusted on its second crossing.
+- **Why no small fix was left.** News of a hang-up crosses the same link, behind the write. So when the write arrives, and the key has been written since it left, the owner cannot tell another client's write from this client's next.
   It can run it, which is the bug. It can send it back every time, and then no write reaches a busy key over a slow link, nor many others under overload, since the table confuses keys.
   Or it can stop the key for everyone during a round trip of that link, which lets one slow node stall a healthy owner's busiest keys. More tries only move the limit.
+- **Second fix.** The third way, with a bound: the write keeps its place while its front is asked, and only its own key's writes wait, for 0.5 s at most (S22). [The decision](../late-writes.md#asking-the-front) has the reasons.
+  `a_write_to_a_key_that_others_write_is_never_trusted_after_its_client_has_gone` fails on 9493c1a, with a time-out of 450 ms.
 - **Between the threads of one node,** a client's own write had no such guard: [B162](B162-write-passed-between-threads.md).

@@ -1,0 +1,40 @@
+# A front and an owner
+
+## The problem
+
+`compute` had 12,192 lines, and one `Worker` that every module could reach into. A gateway is the same code without a store, so it needed a boundary.
+A channel was also one type for both of its ends, though only one end ever sends orders, and another node's orders went through the lanes of this node's own clients.
+
+## The boundary
+
+| Crate | Knows |
+|---|---|
+| `front` | Clients, RESP, order and routes. All else is behind the trait `Backend` |
+| `orders` | Orders, answers, routes, and their bytes |
+| `owner` | The store. Its own node's front is one more sender, whose generations it shuts out like any other's |
+| `compute` | How to make a node of them, with the pool and the control plane |
+
+| How orders reach the node's own owner | |
+|---|---|
+| As on a channel: copy the work, and keep the operation in a table | One path, but a copy, a second allocation and a look-up for each request. On paper |
+| **Move the boxed operations in a batch, and hand them back in one** | Built. The owner is generic over the box |
+
+A batch is handed over at 32 orders, at one that has several keys, or when the task that fills it pauses. So requests of different connections now share the store's prefetching.
+
+The front has its own `Routes`, converted from each view of the plan. That costs one pass over the partitions, and lets a gateway be sent them.
+
+## A connection's states
+
+Three kinds of task and seven flags stood for a connection's states. Now it has a `Life` and an `Intake`, and its own task runs its four timers (`client/life.rs`).
+Two waits stay outside: the 100 µs for the rest of a burst, which is on the hot path, and the sweep of connections that have not logged in, which limits its closes in a turn.
+
+## What failed
+
+- The first version kept each execution's reply in the store's job, which grew from 16 to 88 bytes. The store moves jobs between queues, and `memmove` went from 2% of the node's time in user space to 8%.
+  The reply now lies in the order's box.
+- We expected the parts to be smaller than the whole. The front and the owner are, but not with `orders` and the node: see [the sizes](#sizes). Threads' channels and the resending after a silence went,
+  but receipts, the trait, the routes and the states came. What is left to delete is the courtesies to libraries, once a gateway has made them needless.
+
+## Sizes
+
+Lines, with inline tests, at the split: `front` 8,897, `owner` 1,624, `orders` 1,565 and `compute` 1,095. That is 13,181 in all, against 12,192.
