@@ -6,9 +6,11 @@ use std::ops::Range;
 use crate::block::{Entry, Key};
 use crate::changes::{Change, Changes, OwnedKey, borrowed, entry_of, owned};
 use crate::head::{Counts, Head};
-use crate::pages::gather;
+use crate::pages::{Misses, gather};
 use crate::tree::Tree;
 use crate::{Cursor, Direction, Error, KeyBuffer, MAPS, Map, Pages, Result};
+
+const PROBED_ONE_IN: usize = 8;
 
 /// Keys are ordered as bytes. A key's *rank* is the number of smaller keys in its map.
 pub struct Collection<'a> {
@@ -121,6 +123,12 @@ impl<'a> Collection<'a> {
         }
         let (tree, mut keys) = (self.tree().impatient(), Vec::from_iter(keys));
         let get = |key: &[u8]| self.find_in(tree, map, key)?.map(|entry| tree.value_of(entry)).transpose();
+        // Looking up all of them twice is a waste if their pages are loaded, which a few are enough to show.
+        let mut misses = Misses::default();
+        keys.iter().step_by(PROBED_ONE_IN).try_for_each(|key| misses.note(get(key.as_ref())).map(drop))?;
+        if misses.end().is_ok() {
+            return Ok(());
+        }
         gather(self.pages, |misses| {
             let mut lacking = Vec::new();
             for key in keys.drain(..) {

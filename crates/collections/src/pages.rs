@@ -52,6 +52,10 @@ pub trait Pages {
     fn work(&self, _bytes: usize) -> Result<()> {
         Ok(())
     }
+    /// As [`Self::work`], for searching this many pages, of which nothing is kept.
+    fn search(&self, _pages: usize) -> Result<()> {
+        Ok(())
+    }
     fn shape(&self) -> &Shape {
         &Shape::STANDARD
     }

@@ -86,6 +86,7 @@ impl<'a> Tree<'a> {
     /// Shows the node's runs, newest first, and returns the node, which is not empty. All are asked for at once.
     #[inline]
     pub fn open(&self, link: &Link, mut show: impl FnMut(Block<'a>) -> Result<()>) -> Result<Block<'a>> {
+        self.pages.search(1 + link.runs.len())?;
         for &run in &link.runs {
             show(Block::open(self.page_among(run, &link.runs, link.page)?)?)?;
         }

@@ -2,7 +2,8 @@
 
 use bytes::{BufMut, Bytes};
 use futures_util::future::join_all;
-use tenure_collections::{Extent, PageId, extent_of};
+use tenure_collections::testing::MemoryPages;
+use tenure_collections::{Collection, Extent, PageId, Shape, extent_of};
 use tenure_store::{Access, Keys, Outcome, Refusal};
 
 use crate::rig::{Values, Worker, eventually, with_hash_bits, with_pool};
@@ -126,5 +127,35 @@ fn a_blind_write_loads_nothing_unless_its_partition_has_pages_and_its_index_is_n
             }
         }
         assert_eq!(loads, [0.0, 0.0, 1.0, 0.0]);
+    });
+}
+
+#[test]
+fn check_finds_a_collection_that_lacks_a_page() {
+    with_pool(200, 1, async |rig| {
+        let owner = rig.owner(0, 1 << 20).await;
+        let fill = |keys: &mut Keys<'_>| {
+            let pages = MemoryPages::new(Shape::TINY);
+            let mut collection = Collection::new(&pages);
+            (0..200).for_each(|number| collection.put_new(0, &[number], &[number; 20]).unwrap());
+            let (update, id) = (collection.finish().unwrap(), keys.new_collection());
+            update
+                .pages
+                .into_iter()
+                .for_each(|(page, bytes)| keys.put_page(PageId { collection: id, ..page }, bytes));
+            let start = head(Extent { collection: id, ..extent_of(&update.head).unwrap() });
+            keys.put(0, KIND, None, [&start, &update.head[start.len()..]].concat().into());
+            Vec::new()
+        };
+        owner.run(&[0], Access::Update, fill).await.unwrap();
+        rig.check().await;
+        let spoil = |keys: &mut Keys<'_>| {
+            keys.put_page(PageId { collection: extent(keys).unwrap().collection, number: 7 }, None);
+            keys.put(0, KIND, None, keys.bytes(0));
+            Vec::new()
+        };
+        owner.run(&[0], Access::Update, spoil).await.unwrap();
+        let problems = tenure_partition::check(&rig.pool().await).await.unwrap().problems;
+        assert!(matches!(&problems[..], [only] if only.contains("the collection")), "{problems:?}");
     });
 }
