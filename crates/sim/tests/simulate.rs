@@ -98,6 +98,7 @@ const SABOTAGES: &[&str] = &[
     "C14.lifted",
     "C15",
     "C15.fresh",
+    "C17",
     "M3.unread",
     "C14.refused",
     "C18",

@@ -331,6 +331,7 @@ impl Recipe {
             "C13.unpublished" => Recipe::Drill(Drill::UnpublishedDeclaration),
             "C13.unheard" => Recipe::Drill(Drill::UnheardDrain),
             "C13.newcomer" => Recipe::Drill(Drill::UncheckedNewcomer),
+            "C17" => Recipe::Drill(Drill::NewerSeats),
             "C15" => Recipe::Drill(Drill::DisjointQuorums),
             "C15.fresh" => Recipe::Drill(Drill::ReturnToTheOriginal),
             "C14" => Recipe::Drill(Drill::RestartBesideTheDead),

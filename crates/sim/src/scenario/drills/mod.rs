@@ -5,6 +5,7 @@ mod actor;
 mod clocks;
 mod forwarding;
 mod hidden;
+mod levels;
 mod losses;
 mod members;
 mod merges;
@@ -61,6 +62,8 @@ pub enum Drill {
     DisjointQuorums,
     /// A drill: an owner goes back from a memory node's twin to the original, and only one seat hears of it
     ReturnToTheOriginal,
+    /// A drill: an owner wakes to seats of a level that it cannot read
+    NewerSeats,
     /// A drill: one memory node stays down, while the others restart in turn
     RestartBesideTheDead,
     /// A drill: one owner of two misses a memory node, and fails with another
@@ -172,6 +175,7 @@ impl Drill {
                 Some(2)
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
+            NewerSeats => None,
             DisjointQuorums | ReturnToTheOriginal => Some(2),
             LaggingCheck | StoppedInADrain => Some(2),
             LargeIndex | SharedNames | Repeats | Pages | Merges => None,
@@ -234,6 +238,7 @@ impl Drill {
             Drill::ForgottenHeir => told(seats::forgotten_heir(cluster).await),
             Drill::DisjointQuorums => told(twins::disjoint_quorums(cluster).await),
             Drill::ReturnToTheOriginal => told(twins::return_to_the_original(cluster).await),
+            Drill::NewerSeats => told(levels::wake_to_newer_seats(cluster).await),
             Drill::RestartBesideTheDead => told(suspensions::restart_beside_the_dead(cluster).await),
             Drill::MissedByOne => told(suspensions::missed_by_one(cluster).await),
             Drill::StoppedInADrain => told(suspensions::stopped_in_a_drain(cluster).await),
