@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use tenure_partition::Footprint;
 
+use crate::pages::Paging;
 use crate::{Operation, Store};
 
 #[derive(Default)]
@@ -13,6 +14,8 @@ pub(crate) struct Counters {
     pub pointer_hits: Cell<u64>,
     pub misses: Cell<u64>,
     pub read_verbs: Cell<u64>,
+    pub receipts_replayed: Cell<u64>,
+    pub receipts_forgotten: Cell<u64>,
 }
 
 #[inline]
@@ -30,6 +33,10 @@ pub struct Stats {
     pub cache_misses: u64,
     /// Verbs issued to answer reads.
     pub read_verbs: u64,
+    /// Writes that were sent again, and got their first answer.
+    pub receipts_replayed: u64,
+    /// Those that could not be told it.
+    pub receipts_forgotten: u64,
     /// Records, survivors and checkpoints.
     pub bytes_written: u64,
     pub survivor_bytes: u64,
@@ -48,6 +55,8 @@ pub struct Stats {
     /// Hidden ones too, since they count towards the limit.
     pub fullest_partition_keys: u64,
     pub live_bytes: u64,
+    /// They have lost their keys, and their pages are still being deleted.
+    pub unreaped_collections: u64,
     pub cache_budget_bytes: u64,
     pub cache_value_bytes: u64,
     pub cache_page_bytes: u64,
@@ -93,6 +102,8 @@ impl<O: Operation> Store<O> {
             cache_pointer_hits: counters.pointer_hits.get(),
             cache_misses: counters.misses.get(),
             read_verbs: counters.read_verbs.get(),
+            receipts_replayed: counters.receipts_replayed.get(),
+            receipts_forgotten: counters.receipts_forgotten.get(),
             bytes_written: written.bytes_written.get(),
             survivor_bytes: written.survivor_bytes.get(),
             relocated_bytes: written.relocated_bytes.get(),
@@ -108,6 +119,12 @@ impl<O: Operation> Store<O> {
                 .max()
                 .unwrap_or(0),
             live_bytes: footprints.iter().map(|(partition, _)| partition.live_bytes()).sum(),
+            unreaped_collections: self
+                .ownerships()
+                .iter()
+                .filter_map(|it| it.paging.get())
+                .map(Paging::grave_count)
+                .sum(),
             cache_budget_bytes: cache.budget as u64,
             cache_value_bytes: cache.values.bytes() as u64,
             cache_page_bytes: total(|footprint| footprint.resident_page_bytes),

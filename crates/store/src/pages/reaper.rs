@@ -53,6 +53,10 @@ impl Paging {
         self.graves.borrow().is_some()
     }
 
+    pub fn grave_count(&self) -> u64 {
+        self.graves.borrow().as_ref().map_or(0, |graves| graves.end.saturating_sub(graves.start))
+    }
+
     pub(super) fn dig_graves(&self, orphans: Vec<Extent>, writes: &mut Vec<(Key, Option<Bytes>)>) {
         let Some(graves) = &mut *self.graves.borrow_mut() else {
             return assert!(orphans.is_empty(), "a job that leaves orphans has had the graves read");

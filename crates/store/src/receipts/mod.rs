@@ -25,6 +25,7 @@ pub(crate) use self::senders::Senders;
 use crate::execute::Delay;
 use crate::job::Job;
 use crate::ownership::{Ownership, Queues};
+use crate::stats::{Counters, count};
 use crate::upkeep::TICK;
 use crate::view::Dependency;
 use crate::{Operation, Standing, Store};
@@ -133,6 +134,8 @@ impl<O: Operation> Ownership<O> {
             return if job.is_wide() { Err(Delay::Costly) } else { Ok(None) };
         };
         hooks::probe("store: a write was answered from its receipt");
+        let Counters { receipts_replayed, receipts_forgotten, .. } = &self.shared.counters;
+        count(if receipt == Receipt::Forgotten { receipts_forgotten } else { receipts_replayed }, 1);
         (job.refusal, job.puts) = (None, false);
         job.work.replay(receipt);
         Ok(Some(dependency.max(queues.newest_batch(job))))

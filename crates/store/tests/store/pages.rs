@@ -59,11 +59,13 @@ fn an_operation_reads_more_pages_than_the_cache_holds_and_a_blind_write_frees_th
         }
         let heir = rig.owner(3, 0).await;
         heir.set(0, Some(vec![1])).await.unwrap();
+        assert_eq!(heir.store.stats().unreaped_collections, 1);
         let is_reaped = async || {
             heir.set(0, Some(vec![1; 30_000])).await.unwrap();
             heir.store.stats().fullest_partition_keys == 1
         };
         eventually("reaping", is_reaped).await;
+        assert_eq!(heir.store.stats().unreaped_collections, 0);
         rig.check().await;
     });
 }

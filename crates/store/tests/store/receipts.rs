@@ -54,6 +54,7 @@ fn a_reply_that_is_too_long_to_keep_is_forgotten_and_its_write_does_not_run_agai
         let heir = rig.owner(1, 0).await;
         assert!(swap(&heir, again(sendings[0]), 0, None).await == found(&values[0]));
         assert_eq!(swap(&heir, again(sendings[1]), 1, None).await, FORGOTTEN);
+        assert_eq!((heir.store.stats().receipts_replayed, heir.store.stats().receipts_forgotten), (1, 1));
         assert_eq!([heir.get(0).await, heir.get(1).await], [found(&[3]), found(&[3])]);
     });
 }
