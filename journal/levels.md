@@ -40,3 +40,23 @@ A process that meets a newer word closes its links before the call returns. Call
 ## Fixtures
 
 `0.3.0-9493c1a.tar.gz` has a stopped member whose seats are suspended. A pool with a packed reserve list needs a node of 190 MiB, and came to 5.9 MB, beside a repository of 10 MB. So only its list is kept.
+The whole of it was migrated and read once.
+
+## Measured
+
+All on debug builds, on a machine with a load of 60 to 100 from other work.
+
+A compute node of `9493c1a` was frozen through the upgrade of 2,000 keys, and `migrate` took 23 ms. Once woken it refused a read and a write, and it refused a write after the memory nodes had gone back to the old program. A new one did not start. Every key was right.
+
+[A build of level 5](../experiments/level-5.patch) stores seats backwards and speaks a later version of both protocols. Under 15,000 requests a second, three memory nodes and four compute nodes were rolled to it, and one back and forward again.
+Then the level was raised, and one node of each kind restarted.
+
+| Rolled to | Answers checked | Wrong | Failed | Connections lost | Longest wait |
+|---|---|---|---|---|---|
+| Level 5, four runs | 0.72 to 0.95 million each | 0 | 0 | 1, 4, 4 and 0 | 569, 586, 582 and 109 ms |
+| The same build, one run | 0.95 million | 0 | 0 | 2 | 569 ms |
+
+Each lost connection left writes of unknown outcome, 132 at most in a run, which the generator sent again. They do not come from the level. Restarting only compute nodes, each at its old address, lost 2 and 4 with `9493c1a` and none in two runs with this build.
+Restarting only memory nodes lost none. The cause was not found.
+
+CI has no second build. Its later release is a debug build that is told to pretend, which differs only in the levels that it writes and reads. No record kind depends on the level yet, so `Partition::level` has no caller.

@@ -7,3 +7,5 @@
 - **Cause.** That of [B91](B91-upgrade-gate-never-opens.md): compute nodes of 0.3.0 do not record departures, so the new survey calls every partition unchecked. The fix for B91 changed only which `status` to ask, and `/ready` has the same survey.
 - **Remedy.** The changelog now upgrades the compute nodes first, and the script passes so. Accepting 0.3.0's checks would be code for mixed fleets, and would hide B8 again.
 - **Script.** `ready_never_passes_in_upgrade`, with `TENURE_0_3_0` naming the old program. `--memory-first` still shows it.
+
+**Closed** by [format 4](../levels.md). Compute nodes of 0.3.0 cannot connect to an upgraded memory node, so the two never run together. The script is gone.

@@ -1,6 +1,6 @@
 # B154: compute nodes of 0.3.0 panic on a suspended seat
 
-- **Status.** Open, at `0afdc07`. It came with [B70](B70-restart-while-one-is-down.md)'s fix. `35b3e5e` does not show it.
+- **Status.** Closed by [format 4](../levels.md): the two releases cannot use the same memory node. Its script is gone, and `cli/lifts.rs` guards that. It was open at `0afdc07`. It came with [B70](B70-restart-while-one-is-down.md)'s fix. `35b3e5e` does not show it.
 - **Found by** stopping a memory node in a fleet of two releases, on real processes.
 - **Shows as** every old compute node exiting with `index out of bounds` at `root.rs:100`, when it inherits a partition from a new one while a memory node is down. So does going back to 0.3.0 during such an outage.
 - **Promise.** Releases that cannot work together refuse each other. The changelog says to stop old nodes first, but gives forwarding as the reason, and nothing enforces it. The manual says to restart them in turn.
