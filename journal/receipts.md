@@ -40,6 +40,9 @@ One that saw a pending write simply joins the next batch, which spares a third k
 - A batch with a sheet has a value in it, and a full pool would have refused its deletes. A segment of tombstones and sheets must also still count as borrowed from the reserve.
 - A repeat that times out before it has looked for its receipt must not be told "not applied". It gets `UNKNOWN`.
 
+One needless `UNKNOWN` is left, by reading. A write changes nothing, its reply is too long to keep, and a batch of its partition fails during the round trip that confirms it. It is then run again, and finds its own receipt.
+That is only an error, and a case to exempt it was not added.
+
 ## Tests
 
 The drill `repeats` has senders that lose replies and resend pipelines, through crashes, handovers and stalls, with clocks an hour ahead and behind. It notices `S18`, `S18.loose`, `S18.undone` and `S18.floor`.

@@ -9,4 +9,4 @@
 - **Cause.** `Table::has_ended` takes every forgotten version for a write. In 1, `remove_expired` forgets it, so the allowance for expiry in `State::leads_to` applies only after a change of owner.
   In 2, the tool's own `TENURE.LOADNX` does: it is refused with `CHANGED`, but `dispatch` forgets the version of any update.
 - **Fix.** The tools no longer infer what became of a write: they get its [receipt](B01-late-writes-of-tools.md#receipts). Marking versions that ended without a write would have mended these two cases, and left the guess.
-- **Tests.** In `data::late_writes`, `old_values_that_expire_while_writes_are_lost_leave_no_key_out` and `nor_does_a_scan_that_ends_their_versions_before_they_arrive`.
+- **Tests.** In `data::late_writes`, `old_values_that_expire_while_writes_are_lost_leave_no_key_out` and `nor_does_a_scan_that_ends_their_versions_before_they_arrive`. Both fail on 9493c1a.
