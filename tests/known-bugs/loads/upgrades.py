@@ -21,7 +21,6 @@ from loads.operators import RANDOM, SET
 class Upgrade(Hosts):
     def __init__(self, lab):
         self.new, lab.binary = lab.binary, SET["old"]
-        self.is_format_3 = "0.2" not in lab.run(lab.binary, "--version")
         zones = ["--zones", SET["zones"]] if "zones" in SET else []
         copies = ["--copies", SET["copies"]] if "copies" in SET else []
         super().__init__(lab, SET.get("hosts", "1,2,3").split(","), int(SET.get("mib", "32")), zones + copies)
@@ -88,7 +87,6 @@ class Upgrade(Hosts):
     def past_next(self):
         self.saved = self.contents()
         self.restart(SET["middle"])
-        self.is_format_3 = True
 
     def restart(self, binary):
         if RANDOM.random() < 0.5:
@@ -130,8 +128,7 @@ def case(lab, _):
         pool.saved = pool.contents()
     say("== upgrade")
     pool.restart(pool.new)
-    if not pool.is_format_3 or "migrate" in SET:
-        pool.must("migrate", *SET.get("migrate", "").split())
+    pool.must("migrate", *SET.get("migrate", "").split())
     pool.past_start()
     pool.compare("after the upgrade")
     is_double = pool.look()["copies"] == 2
