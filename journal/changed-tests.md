@@ -108,3 +108,13 @@ Somebody who wrote no product code compared these with their forms at that commi
 | Store, two lost disks after a cut | It now waits for the restarted seat. That removes a case of three faults, which was never promised, and came only by chance. |
 | Imports of a key that Tenure cannot hold | An oversized string takes the place of a list. A type that Tenure lacks, such as a module's, has no test now. |
 | The comparison with Valkey | It skips new commands whose result Valkey leaves open, and those that cross slots. No earlier template is lost. |
+| `forwarding`, a silent owner; `given_up`, another node's death | Stricter: the write must be answered and applied once, where `UNKNOWN` passed. |
+| `given_up`, a write that is said to have ended | As strict. Its clients now half-close, since the write would otherwise be sent again. |
+| `late`, the second crossing | Replaced with that mechanism, by a test on a link that is slow and never silent, which the former code failed. |
+| The simulator's `nodes-in-turn`, and its sweep | **Restored:** any order of faults, and 60 s. |
+| The simulator's client that trusts only maps | As strict. With no map it fetches one, as libraries do, where it guessed. |
+| The tests of B15 and B103 that were expected to panic | Replaced by `cli/names.rs`, the model of twins and two drills. The first is not covered on loopback with no name, nor the second with one copy. |
+| The sabotage `C3.look` | It now breaks C15 too, which would hide it. |
+| `crowded`, idle owners | As strict, and nearer to its name: a node that never owned the written keys must move values, where any two had to. |
+| `unattended`, a cancelled drain | Stricter: its command must fail. |
+| The collections' cost of a search | **Looser** than in its first form: two more round trips. It now takes the worse of two ways to wait, and is no fault test. |

@@ -636,7 +636,13 @@ A model that wrote no product code checked each piece as it was merged, on debug
 | Handover in one commit | `8a17c6a` | `storm`, 3 seeds, mostly leaves beside old disks and power cuts | 2,032,269 requests, 162 events | Held, with waits of up to 3.8 s. One group of 20,090 was undecided |
 | The same | `8a17c6a` | The simulator | 604 seeds, 2,214,099 operations | One failed, in `unreachable`. That scenario alone failed 19 seeds of 45 |
 | New types | `8a17c6a` | Random commands with odd arguments beside Valkey 9.1, comparing the keys too | 62,826 commands | A score's bound with a leading space was accepted. The other differences are documented, or are Valkey's own faults |
-| Standing orders, cancelled drains, format 4 | `c667eb1` | `operators`, once on a migrated pool of `9493c1a` | 39 steps, 483,499 requests | No key was wrong. A drain that somebody else had cancelled exited 0 |
+| Standing orders, cancelled drains, format 4 | `c667eb1` | `operators`, once on a migrated pool of `9493c1a` | 39 steps, 483,499 requests | No key was wrong. A drain that somebody else had cancelled exited 0, which is fixed |
+| Format 4 | `c667eb1` | `upgrades` from `9493c1a` | 9 histories, with a drain cut short, a wiped disk and a dead node | Every key was kept. With a node dead or empty, `migrate` exits 1, and keys wait for `repair`. In a brimful pool, `repair` after a later loss stalled with under 100 KiB left, in 2 runs of 3, one of them on `9493c1a` |
+| Front and owner; writes sent again | `b9def0d` | `storm`, 3 seeds; `forwarding`; `order_chaos`; `open_writes` | 1,125,402 requests and 9.9 million on a hot key, through 187 events; 68,362 answers; 57,217 appends; 240 open writes | Held. The longest wait was 4.2 s |
+| One boot for each seat | `986cb0e` | The simulator | 600 seeds, 2,169,166 operations | Two failed, in `unreachable`, which was mended in `f2f56d0` |
+| The same; pools' names; accepted losses | `fbac31b` | `storm`, `suspensions`, `sweeps`, `losses` twice, `wholeness` | 207,234 requests through 142 events; 235,432 answers; 12 accepted losses; 15 rollbacks | Held |
+| Pages | `bbc35fe` | Random commands beside Valkey, with a cache of 64 KiB, some in transactions and scripts | 28,408 commands | The same, but for the greatest possible stream id |
+| The same | `bbc35fe` | A backup and three restores of 21 collections, killing nodes and the tool; nine ways to delete, each beside kills; a full pool; a million members | 58 MB; 45 collections; 20 commands; 16 commands | Nothing was lost or left. Trimming or copying most of a million members exceeds a request's budget |
 
 ### Collections in the audit
 
