@@ -51,7 +51,7 @@ struct Run {
     /// Clients that each time one run of slots. Give the number of partitions, to miss no stuck one
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=1024))]
     sentries: u16,
-    /// Also use sorted sets, sets, lists and large hashes, which take about 20 MB of the pool a second
+    /// Also use sorted sets, sets, lists and large hashes, which take about 3 MB of the pool a second
     #[arg(long)]
     collections: bool,
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]

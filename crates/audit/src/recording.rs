@@ -63,12 +63,13 @@ pub struct Shared {
 }
 
 impl Shared {
+    /// For how long the window of groups has slid. Collections slow it, since each group that it leaves takes 250 KB.
     pub fn elapsed(&self) -> Duration {
-        self.began.elapsed()
+        self.began.elapsed() / if self.options.collections { 5 } else { 1 }
     }
 
     pub fn now(&self) -> u64 {
-        (self.began_unix + self.elapsed()).as_micros() as u64
+        (self.began_unix + self.began.elapsed()).as_micros() as u64
     }
 
     pub fn tag(&self, group: u32) -> String {
