@@ -64,6 +64,6 @@ that map alive again. The plan remembers 1,024 addresses.
 | One `SCAN` page could hold 40 MB of names, and sorted the partition's whole tail | About 3 MiB at most; only the page's hashes are sorted |
 
 On the cluster port `DBSIZE` still counts what the node owns.
-`KEYS` and `RANDOMKEY` are unknown commands, so they cannot mislead.
+`KEYS` and `RANDOMKEY` were unknown commands, so they could not mislead. When `KEYS` was added, it took `SCAN`'s rule: a node's own share would have missed keys that were moving, and the whole list from every node would have repeated each for most libraries.
 
 Later, [B176](bugs/B176-map-names-no-lister.md) showed that a map could still lack a lister, and maps are now checked for one.

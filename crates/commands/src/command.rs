@@ -41,11 +41,13 @@ pub enum ServerCommand {
     /// `TENURE.HOT`.
     Hot,
     Info,
+    Keys,
     Multi,
     /// `TENURE.PEER version challenge`.
     Peer,
     Ping,
     Quit,
+    RandomKey,
     /// `READONLY` and `READWRITE`.
     ReadMode,
     Reset,
@@ -59,6 +61,7 @@ pub enum ServerCommand {
     Snapshot,
     Time,
     Unwatch,
+    Wait,
     Watch,
 }
 

@@ -45,5 +45,5 @@ pub use kinds::{HASH, LIST, SET, SORTED_SET, STREAM, STRING, is_collection, kind
 pub use lookup::{commands, find_command};
 use scope::Scope;
 pub use sequence::{Sequence, Stopped};
-pub use stateless::{answer_stateless, answer_time};
+pub use stateless::{answer_stateless, answer_time, answer_wait};
 pub use tenure_collections::{Pages, Update};

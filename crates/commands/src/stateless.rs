@@ -37,3 +37,13 @@ pub fn answer_time(now_ms: u64, reply: &mut Reply<'_>) {
     reply.bulk((now_ms / 1000).to_string());
     reply.bulk((now_ms % 1000 * 1000).to_string());
 }
+
+/// `WAIT`. A write is answered only once every copy has it, and replies keep their order, so there is nothing to wait for.
+pub fn answer_wait(request: &Request, copies: u8, reply: &mut Reply<'_>) {
+    match [1, 2].map(|at| parse_integer(request.argument(at))) {
+        [None, _] => reply.error(Failure::NotAnInteger),
+        [_, None] => reply.error("ERR timeout is not an integer or out of range"),
+        [_, Some(..0)] => reply.error("ERR timeout is negative"),
+        _ => reply.count(usize::from(copies) - 1),
+    }
+}

@@ -268,6 +268,9 @@ pub(crate) const ROWS: &[Command] = &[
     counted("server", "memory|usage", -3, AfterSubcommand, Read, object::usage, "Count the bytes that a key stores"),
 
     server("generic", "scan", -2, Server::Scan, "List this node's share of the keys, a page at a time"),
+    server("generic", "keys", 2, Server::Keys, "List at once what SCAN would"),
+    server("generic", "randomkey", 1, Server::RandomKey, "Name any key of the cluster"),
+    server("generic", "wait", 3, Server::Wait, "Count the further copies that answered writes have"),
     server("transactions", "multi", 1, Server::Multi, "Start a transaction within one slot"),
     server("transactions", "exec", 1, Server::Exec, "Run the queued commands atomically"),
     server("transactions", "discard", 1, Server::Discard, "Drop the queued commands"),

@@ -37,7 +37,11 @@ pub struct Node {
 pub fn start(setup: Rc<Setup>, pool: Pool) -> Result<(Rc<Node>, Rc<Front>), AddressTooLong> {
     let (config, process, leases) = (&setup.config, &setup.process, Leases::new(pool.clone()));
     let options = tenure_store::Options { cache_bytes: config.cache_bytes, ..config.store.clone() };
-    let layout = Layout { pool_id: pool.layout().pool_id, partitions: pool.layout().partitions as u16 };
+    let layout = Layout {
+        pool_id: pool.layout().pool_id,
+        partitions: pool.layout().partitions as u16,
+        copies: pool.layout().copies as u8,
+    };
     let owner = Owner::start(Store::new(pool.clone(), leases.clone(), options), layout, OwnFront::default());
     let heat = Rc::new(Heat::default());
     let holder = StoreHolder { owner: owner.clone(), heat: heat.clone(), setup: setup.clone() };

@@ -14,6 +14,7 @@ pub struct Layout {
     pub pool_id: u128,
     /// A power of two.
     pub partitions: u16,
+    pub copies: u8,
 }
 
 impl Layout {

@@ -437,7 +437,7 @@ mod tests {
 
     use super::*;
 
-    const LAYOUT: Layout = Layout { pool_id: 1, partitions: 16 };
+    const LAYOUT: Layout = Layout { pool_id: 1, partitions: 16, copies: 2 };
 
     fn to_owner() -> Vec<BytesMut> {
         let call = |words: &[&str]| Call::new(Request::from_arguments(words)).unwrap();

@@ -2,14 +2,14 @@
 
 use std::rc::Rc;
 
-use tenure_commands::{Call, Rejection, ServerCommand, describe_commands};
+use tenure_commands::{Call, Rejection, ServerCommand, answer_wait, describe_commands};
 use tenure_host::{now, sleep, spawn};
 use tenure_resp::{ParseError, Request};
 
 use super::common::{OK, Replied, encode, is, reject};
 use super::{
-    access, clients, cluster, cluster_scan, greeting, keyed, keyspace, pages, pipelines, scripts, server,
-    session, transaction, watch,
+    access, clients, cluster, cluster_scan, greeting, keyed, keyspace, listing, pages, pipelines, scripts,
+    server, session, transaction, watch,
 };
 use crate::client::{Connection, Role};
 use crate::latency::Timing;
@@ -113,6 +113,9 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
             });
         }
         Scan => return defer_listing(front, connection, call, keyspace::scan),
+        Keys => return defer_listing(front, connection, call, listing::keys),
+        RandomKey => return defer_listing(front, connection, call, listing::random_key),
+        Wait => encode(front, connection, |reply| answer_wait(request, front.layout.copies, reply)),
         ClusterScan => return defer_listing(front, connection, call, cluster_scan::scan),
         ScanPartition => return pages::scan_partition(front, connection, request),
         Snapshot => return pages::snapshot(front, connection, request),

@@ -111,7 +111,7 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
     let from = parse_cursor(request.argument(1)).ok_or_else(|| front.encode_error("ERR invalid cursor"))?;
     let query = Query::parse(front, request, |_, _| Err(SYNTAX_ERROR))?;
     let has_begun = from.partition != 0 || from.hash != 0;
-    if !has_begun && connection.port != Port::AnyKey && another_lists(front, connection).await {
+    if !has_begun && another_lists(front, connection).await {
         return Ok(pages::reply(front, connection, None, &[]));
     }
     let (keys, next) = query.walk(front, pages::partitions_from(front, from.partition), from).await?;
@@ -122,9 +122,9 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
 }
 
 /// Every map names a lister. But ioredis drops a node when its connection ends, and fetches no map, so it may keep any one.
-async fn another_lists(front: &Front, connection: &Connection) -> bool {
+pub async fn another_lists(front: &Front, connection: &Connection) -> bool {
     let drops_nodes = connection.session.borrow().is_ioredis();
-    !drops_nodes && !front.backend.lists_keys().await
+    connection.port != Port::AnyKey && !drops_nodes && !front.backend.lists_keys().await
 }
 
 #[cfg(test)]

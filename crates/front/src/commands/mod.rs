@@ -9,6 +9,7 @@ mod dispatch;
 mod greeting;
 mod keyed;
 mod keyspace;
+mod listing;
 mod pages;
 mod pipelines;
 mod scripts;

@@ -10,6 +10,7 @@ mod hot_keys;
 mod inspection;
 mod leaving;
 mod libraries;
+mod listing;
 mod monitoring;
 mod named_watches;
 mod order;
