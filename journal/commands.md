@@ -39,6 +39,8 @@ no difference.
 
 ## Hashes
 
+This now holds only for small hashes: see [hashes](hashes.md).
+
 A hash is one value. The store then needs no notion of fields, and a hash is cached, moved, expired and backed up
 as a string is. The price is that each change writes the whole hash, which suits a trip's dozen fields and not a
 hash of thousands. A record for each field was not built: it would make `HGETALL` many reads and `DEL` many

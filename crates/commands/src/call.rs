@@ -168,7 +168,7 @@ impl Call {
     #[inline]
     pub fn execute(&self, keys: &mut impl Keyspace, reply: &mut Reply<'_>) {
         debug_assert!(self.is_light());
-        let mut scope = Scope::new(keys, 0, None);
+        let mut scope = Scope::new(keys, 0);
         self.execute_in(&mut scope, reply);
         if let Some(mut unwritten) = scope.unwritten {
             while unwritten.write_next(keys, reply) {}

@@ -87,10 +87,6 @@ pub(crate) enum Uses {
     Source,
     /// Only whether they exist, their kinds and their deadlines.
     Presence,
-    /// It stores its key's value again, unread.
-    Deadline,
-    /// The fields of its key's hash.
-    Fields,
     /// As much of them as it needs, which it counts, so that it can [pause](crate::lengthy).
     Counted,
 }

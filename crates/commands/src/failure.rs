@@ -1,6 +1,6 @@
 use crate::Rejection;
-use crate::fields::UnreadableHash;
 use crate::glob::PatternTooLong;
+use crate::keyed::hash::flat::UnreadableHash;
 
 /// Why a keyed command failed. Displays as the error reply, in Valkey's words where it has them, because
 /// applications match on them.

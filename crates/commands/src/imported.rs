@@ -5,12 +5,15 @@ use tenure_collections::{Collection, Direction, scattered};
 use tenure_resp::Value;
 
 use crate::collection::{MEMBERS, Open};
+use crate::keyed::hash::mapped::Mapped;
+use crate::keyed::hash::{Field, flat};
 use crate::keyed::list::List;
 use crate::keyed::sorted::SortedSet;
 use crate::keyed::stream::groups::{Consumer, Group, Pending};
 use crate::keyed::stream::{History, Id, Stream};
+use crate::kinds::MAPPED_HASH;
 use crate::stored::WHOLE;
-use crate::{LIST, SET, SORTED_SET, STREAM, double};
+use crate::{HASH, LIST, SET, SORTED_SET, STREAM, double};
 
 /// The command that reads all of a sorted set, set, list or stream at one instant.
 pub fn whole_read(kind: u8, key: &[u8]) -> Vec<&[u8]> {
@@ -47,7 +50,25 @@ pub fn encode_whole(kind: u8, reply: &Value) -> Option<Bytes> {
     head_of(open)
 }
 
-pub(crate) fn head_of(mut open: Open<'_>) -> Option<Bytes> {
+/// The kind, deadline and value of the record of a hash with these fields, whose names are distinct. `None` if there
+/// are none.
+pub fn encode_hash(
+    fields: &[(&[u8], Field<'_>)],
+    deadline_ms: Option<u64>,
+) -> Option<(u8, Option<u64>, Bytes)> {
+    let pairs = Vec::from_iter(fields.iter().map(|(name, field)| (*name, field.value)));
+    if fields.iter().all(|(_, field)| field.deadline_ms.is_none()) && flat::suits(&pairs) {
+        return (!pairs.is_empty()).then(|| (HASH, deadline_ms, flat::encode(&pairs)));
+    }
+    let mut open = Open::keyless(Collection::new(WHOLE), MAPPED_HASH);
+    open.deadline_ms = deadline_ms;
+    let mut hash = Mapped::of(open).ok()?;
+    fields.iter().try_for_each(|&(name, field)| hash.change(name, Some(field)).ok().map(drop))?;
+    let open = hash.into_open().ok()??;
+    Some((open.kind, open.deadline_ms, head_of(open)?))
+}
+
+fn head_of(mut open: Open<'_>) -> Option<Bytes> {
     Some(std::mem::replace(&mut *open, Collection::new(WHOLE)).finish().ok()?.head)
 }
 

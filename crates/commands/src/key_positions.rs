@@ -55,7 +55,9 @@ impl Keys {
             Keys::Counted(at) => declared_keys(request, name + usize::from(at)).unwrap_or(1),
             Keys::FirstAndCounted => 1 + declared_keys(request, name + 2).unwrap_or(0),
             Keys::FirstAndStore(at) => 1 + usize::from(stored_key(request, name + usize::from(at)).is_some()),
-            Keys::Streams => first_stream(request, name).map_or(1, |at| (request.argument_count() - at) / 2),
+            Keys::Streams => {
+                first_stream(request, name).map_or(1, |at| ((request.argument_count() - at) / 2).max(1))
+            }
             Keys::Script => declared_keys(request, name + 2).unwrap_or(0),
         }
     }
@@ -137,12 +139,11 @@ fn stored_key(request: &Request, first: usize) -> Option<usize> {
     stores.map(|at| at + 1).filter(|&key| key < request.argument_count()).last()
 }
 
-/// The position after `STREAMS`, if keys and ids follow in pairs.
+/// The position after `STREAMS`, if anything is there.
 pub(crate) fn first_stream(request: &Request, name: usize) -> Option<usize> {
     let first =
         options(request, name + 1).take(STREAM_OPTIONS).find(|&at| is_at(request, at, "streams"))? + 1;
-    let rest = request.argument_count() - first;
-    (rest > 0 && rest.is_multiple_of(2)).then_some(first)
+    (first < request.argument_count()).then_some(first)
 }
 
 fn is_at(request: &Request, at: usize, keyword: &str) -> bool {

@@ -1,6 +1,8 @@
 use bytes::{Bytes, BytesMut};
 use tenure_collections::{Pages, Update};
 
+use crate::kinds::FADING_HASH;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry<'a> {
     /// At most 15.
@@ -8,6 +10,14 @@ pub struct Entry<'a> {
     /// Unix time.
     pub deadline_ms: Option<u64>,
     pub value: &'a [u8],
+}
+
+impl Entry<'_> {
+    /// The one that clients see and set.
+    #[inline]
+    pub(crate) fn own_deadline_ms(&self) -> Option<u64> {
+        self.deadline_ms.filter(|_| self.kind != FADING_HASH)
+    }
 }
 
 /// The keys of one call, numbered as [`Call::key`](crate::Call::key) numbers them. A key may appear under

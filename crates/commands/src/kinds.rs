@@ -6,6 +6,10 @@ pub const SORTED_SET: u8 = 2;
 pub const SET: u8 = 3;
 pub const LIST: u8 = 4;
 pub const STREAM: u8 = 5;
+/// A hash that is a collection.
+pub(crate) const MAPPED_HASH: u8 = 6;
+/// One whose key has no deadline, though all its fields do. Its record has the last of those.
+pub(crate) const FADING_HASH: u8 = 7;
 
 const NAMES: [&str; 6] = ["string", "hash", "zset", "set", "list", "stream"];
 
@@ -16,7 +20,7 @@ pub fn is_collection(kind: u8) -> bool {
 
 /// The type that clients see, as the first of the kinds in which it is stored.
 pub fn type_of(kind: u8) -> u8 {
-    kind
+    if matches!(kind, MAPPED_HASH | FADING_HASH) { HASH } else { kind }
 }
 
 /// The name that `TYPE` and `SCAN ... TYPE` use.

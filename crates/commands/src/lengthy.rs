@@ -86,7 +86,7 @@ impl Lengthy {
             let mut keys = Detached { yielder, states, pages, changes, max_value_bytes, shape, random };
             let (mut reply, pause) =
                 (BytesMut::new(), |bytes| yielder.suspend(Question::Pause(bytes)).number().is_some());
-            let mut scope = Scope::new(&mut keys, 0, None);
+            let mut scope = Scope::new(&mut keys, 0);
             scope.pause = Some(&pause);
             scope.is_alone = is_alone;
             call.execute_in(&mut scope, &mut Reply::new(&mut reply, protocol));

@@ -7,7 +7,6 @@ use bytes::{Bytes, BytesMut};
 use tenure_collections::{Error, PageId, Pages, Shape, Update};
 use tenure_resp::Reply;
 
-use crate::open_hash::OpenHash;
 use crate::{Entry, Keyspace, STRING};
 
 /// The work between two pauses, in bytes read or written. It takes about a millisecond at most.
@@ -21,10 +20,8 @@ pub(crate) struct Scope<'a> {
     keys: &'a mut dyn Keyspace,
     /// The operation's number for the call's first key.
     first: usize,
-    /// The first key's fields, which are newer than its value.
-    pub hash: Option<&'a mut OpenHash>,
     /// The end of a long reply, left for whoever runs the call.
-    pub unwritten: Option<Box<Unwritten>>,
+    pub unwritten: Option<Unwritten>,
     /// Whether the call is a whole request. In a transaction or a script, no command waits.
     pub is_alone: bool,
     /// Is given the bytes held, and says whether to go on. Without it, a call that takes more than a step is cut short.
@@ -39,11 +36,10 @@ pub(crate) struct Scope<'a> {
 
 impl<'a> Scope<'a> {
     #[inline]
-    pub fn new(keys: &'a mut dyn Keyspace, first: usize, hash: Option<&'a mut OpenHash>) -> Scope<'a> {
+    pub fn new(keys: &'a mut dyn Keyspace, first: usize) -> Scope<'a> {
         Scope {
             keys,
             first,
-            hash,
             unwritten: None,
             is_alone: false,
             pause: None,
@@ -156,7 +152,7 @@ impl<'a> Scope<'a> {
 
     /// Ends the reply with the string of each of the first `count` keys.
     pub fn write_strings_later(&mut self, count: usize) {
-        self.unwritten = Some(Box::new(Unwritten::Strings(self.first..self.first + count)));
+        self.unwritten = Some(Unwritten(self.first..self.first + count));
     }
 }
 
@@ -195,23 +191,13 @@ impl Pages for Scope<'_> {
     }
 }
 
-/// Items of a reply, which can be written one at a time.
-pub(crate) enum Unwritten {
-    /// By the operation's numbers for their keys.
-    Strings(Range<usize>),
-    Values(std::vec::IntoIter<Option<Bytes>>),
-}
+/// The strings that end a reply, by the operation's numbers for their keys. They can be written one at a time.
+pub(crate) struct Unwritten(Range<usize>);
 
 impl Unwritten {
     /// False if there was none left.
     pub fn write_next(&mut self, keys: &dyn Keyspace, reply: &mut Reply<'_>) -> bool {
-        match self {
-            Unwritten::Strings(numbers) => {
-                numbers.next().map(|key| reply.bulk_or_null(string(keys.get(key))))
-            }
-            Unwritten::Values(values) => values.next().map(|value| reply.bulk_or_null(value.as_deref())),
-        }
-        .is_some()
+        self.0.next().map(|key| reply.bulk_or_null(string(keys.get(key)))).is_some()
     }
 }
 

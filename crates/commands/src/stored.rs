@@ -1,14 +1,18 @@
 //! Whole values that come from outside a node.
 
+use std::collections::HashSet;
+
 use tenure_collections::{Collection, Error, Inline, member_of, scattered};
 
 use crate::collection::{MEMBERS, Open};
 use crate::failure::{Failure, Outcome};
-use crate::fields::{Fields, UnreadableHash};
+use crate::keyed::hash::flat::{self, UnreadableHash};
+use crate::keyed::hash::mapped::Mapped;
 use crate::keyed::list::List;
 use crate::keyed::sorted::{ORDER, decode_score, ordered};
 use crate::keyed::stream::Stream;
-use crate::{HASH, LIST, SET, SORTED_SET, STREAM, STRING};
+use crate::kinds::{FADING_HASH, MAPPED_HASH};
+use crate::{HASH, LIST, SET, STREAM, STRING, is_collection};
 
 pub(crate) const WHOLE: &Inline = &Inline { max_record_bytes: usize::MAX };
 
@@ -16,9 +20,12 @@ pub(crate) const WHOLE: &Inline = &Inline { max_record_bytes: usize::MAX };
 pub(crate) fn check(kind: u8, value: &[u8]) -> Outcome {
     match kind {
         STRING => Ok(()),
-        HASH if Fields::decode(value)?.has_distinct_names() => Ok(()),
-        HASH => Err(UnreadableHash.into()),
-        SORTED_SET | SET | LIST | STREAM => {
+        HASH => {
+            let pairs = flat::decode(value)?;
+            let mut names = HashSet::with_capacity(pairs.len());
+            if pairs.iter().all(|(name, _)| names.insert(name)) { Ok(()) } else { Err(UnreadableHash.into()) }
+        }
+        _ if is_collection(kind) => {
             Collection::validate(value)?;
             let is_sound = is_sound(Open::keyless(Collection::open(value, WHOLE)?, kind))?;
             if is_sound { Ok(()) } else { Err(Error::Damaged.into()) }
@@ -32,6 +39,7 @@ fn is_sound(collection: Open<'_>) -> Outcome<bool> {
         STREAM => return Stream::of(collection)?.is_sound(),
         _ if collection.count() == 0 => return Ok(false),
         LIST => return List(collection).is_sound(),
+        MAPPED_HASH | FADING_HASH => return Mapped::of(collection)?.is_sound(),
         _ => {}
     }
     let mut ordered_members = 0;

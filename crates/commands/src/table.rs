@@ -1,19 +1,21 @@
 //! Every command that Tenure knows.
 
 use crate::Access::{self, Overwrite, Read, Update};
-use crate::command::Uses::{self, Deadline, Fields, Presence, Source, ValueAmplified};
+use crate::command::Uses::{self, Presence, Source, ValueAmplified};
 use crate::command::{Action, Handler};
 use crate::key_positions::Keys::{
     self, AfterFirst, AfterSubcommand, All, AllButLast, Counted, CountedPairs, First, FirstAndCounted,
     FirstAndFourth, FirstAndStore, FirstTwo, Pairs, Streams,
 };
 use crate::keyed::combine::{self, DIFFERENCE, INTERSECTION, UNION};
+use crate::keyed::deadline::{MILLISECONDS, SECONDS, UNIX_MILLISECONDS, UNIX_SECONDS};
+use crate::keyed::hash::{self, deadlines};
 use crate::keyed::list::{self, LEFT, RIGHT, ends};
 use crate::keyed::sorted::range::{self, BY_NAME, BY_RANK, BY_SCORE};
 use crate::keyed::sorted::{self, HIGHEST, LOWEST};
 use crate::keyed::{
-    bitfield, bitmap, counter, dump, expire, generic, geo, hash_read, hash_write, hyperloglog, lcs, object,
-    parts, set, sets, sort, stream, string,
+    bitfield, bitmap, counter, dump, expire, generic, geo, hyperloglog, lcs, object, parts, set, sets, sort,
+    stream, string,
 };
 use crate::{Command, ServerCommand as Server};
 
@@ -98,11 +100,11 @@ pub(crate) const ROWS: &[Command] = &[
     keyed("generic", "rename", 3, FirstTwo, Update, generic::rename, "Rename a key within its slot").using(Source),
     keyed("generic", "renamenx", 3, FirstTwo, Update, generic::renamenx, "Rename a key unless the new name is taken").using(Source),
     keyed("generic", "copy", -3, FirstTwo, Update, generic::copy, "Copy a key within its slot").using(Source),
-    keyed("generic", "expire", -3, First, Update, expire::expire, "Make a key last some seconds").using(Deadline),
-    keyed("generic", "pexpire", -3, First, Update, expire::pexpire, "Make a key last some milliseconds").using(Deadline),
-    keyed("generic", "expireat", -3, First, Update, expire::expireat, "Set a key's deadline in Unix seconds").using(Deadline),
-    keyed("generic", "pexpireat", -3, First, Update, expire::pexpireat, "Set a key's deadline in Unix milliseconds").using(Deadline),
-    keyed("generic", "persist", 2, First, Update, expire::persist, "Remove a key's deadline").using(Deadline),
+    keyed("generic", "expire", -3, First, Update, expire::expire, "Make a key last some seconds"),
+    keyed("generic", "pexpire", -3, First, Update, expire::pexpire, "Make a key last some milliseconds"),
+    keyed("generic", "expireat", -3, First, Update, expire::expireat, "Set a key's deadline in Unix seconds"),
+    keyed("generic", "pexpireat", -3, First, Update, expire::pexpireat, "Set a key's deadline in Unix milliseconds"),
+    keyed("generic", "persist", 2, First, Update, expire::persist, "Remove a key's deadline"),
     keyed("generic", "ttl", 2, First, Read, expire::ttl, "Read the seconds that a key has left").using(Presence),
     keyed("generic", "pttl", 2, First, Read, expire::pttl, "Read the milliseconds that a key has left").using(Presence),
     keyed("generic", "expiretime", 2, First, Read, expire::expiretime, "Read a key's deadline in Unix seconds").using(Presence),
@@ -116,22 +118,34 @@ pub(crate) const ROWS: &[Command] = &[
     keyed("generic", "tenure.unload", 3, First, Overwrite, dump::unload, "Delete a key that still has a version").using(Presence),
     keyed("generic", "tenure.version", 2, First, Overwrite, dump::version, "Get a word that any write of the key changes").using(Presence),
 
-    keyed("hash", "hset", -4, First, Update, hash_write::hset, "Write fields").using(Fields),
-    keyed("hash", "hmset", -4, First, Update, hash_write::hmset, "Write fields").using(Fields),
-    keyed("hash", "hsetnx", 4, First, Update, hash_write::hsetnx, "Write a field if it is absent").using(Fields),
-    keyed("hash", "hdel", -3, First, Update, hash_write::hdel, "Delete fields").using(Fields),
-    keyed("hash", "hgetdel", -5, First, Update, hash_write::hgetdel, "Read fields and delete them").using(Fields),
-    keyed("hash", "hincrby", 4, First, Update, counter::hincrby, "Add to an integer field").using(Fields),
-    keyed("hash", "hincrbyfloat", 4, First, Update, counter::hincrbyfloat, "Add to a decimal field").using(Fields),
-    keyed("hash", "hget", 3, First, Read, hash_read::hget, "Read a field").using(Fields),
-    keyed("hash", "hmget", -3, First, Read, hash_read::hmget, "Read several fields").using(Fields),
-    keyed("hash", "hgetall", 2, First, Read, hash_read::hgetall, "Read all fields and values").using(Fields),
-    keyed("hash", "hkeys", 2, First, Read, hash_read::hkeys, "List the fields").using(Fields),
-    keyed("hash", "hvals", 2, First, Read, hash_read::hvals, "List the values").using(Fields),
-    keyed("hash", "hlen", 2, First, Read, hash_read::hlen, "Count the fields").using(Fields),
-    keyed("hash", "hexists", 3, First, Read, hash_read::hexists, "Check for a field").using(Fields),
-    keyed("hash", "hstrlen", 3, First, Read, hash_read::hstrlen, "Measure a field's value").using(Fields),
-    keyed("hash", "hscan", -3, First, Read, hash_read::hscan, "List the fields that match a pattern").using(Fields),
+    counted("hash", "hset", -4, First, Update, hash::write::hset, "Write fields"),
+    counted("hash", "hmset", -4, First, Update, hash::write::hmset, "Write fields"),
+    counted("hash", "hsetnx", 4, First, Update, hash::write::hsetnx, "Write a field if it is absent"),
+    counted("hash", "hdel", -3, First, Update, hash::write::hdel, "Delete fields"),
+    counted("hash", "hgetdel", -5, First, Update, hash::write::hgetdel, "Read fields and delete them"),
+    counted("hash", "hincrby", 4, First, Update, counter::hincrby, "Add to an integer field"),
+    counted("hash", "hincrbyfloat", 4, First, Update, counter::hincrbyfloat, "Add to a decimal field"),
+    counted("hash", "hget", 3, First, Read, hash::read::hget, "Read a field"),
+    counted("hash", "hmget", -3, First, Read, hash::read::hmget, "Read several fields"),
+    counted("hash", "hgetall", 2, First, Read, hash::read::list::<true, true>, "Read all fields and values"),
+    counted("hash", "hkeys", 2, First, Read, hash::read::list::<true, false>, "List the fields"),
+    counted("hash", "hvals", 2, First, Read, hash::read::list::<false, true>, "List the values"),
+    counted("hash", "hlen", 2, First, Read, hash::read::hlen, "Count the fields"),
+    counted("hash", "hexists", 3, First, Read, hash::read::hexists, "Check for a field"),
+    counted("hash", "hstrlen", 3, First, Read, hash::read::hstrlen, "Measure a field's value"),
+    counted("hash", "hscan", -3, First, Read, hash::read::hscan, "List the fields, a page at a time"),
+    counted("hash", "hrandfield", -2, First, Read, hash::read::hrandfield, "Read fields at random"),
+    counted("hash", "hsetex", -6, First, Update, deadlines::hsetex, "Write fields with one deadline and condition"),
+    counted("hash", "hgetex", -5, First, Update, deadlines::hgetex, "Read fields and change their deadlines"),
+    counted("hash", "hexpire", -6, First, Update, deadlines::hexpire::<SECONDS>, "Make fields last some seconds"),
+    counted("hash", "hpexpire", -6, First, Update, deadlines::hexpire::<MILLISECONDS>, "Make fields last some milliseconds"),
+    counted("hash", "hexpireat", -6, First, Update, deadlines::hexpire::<UNIX_SECONDS>, "Set fields' deadlines in Unix seconds"),
+    counted("hash", "hpexpireat", -6, First, Update, deadlines::hexpire::<UNIX_MILLISECONDS>, "Set fields' deadlines in Unix milliseconds"),
+    counted("hash", "hpersist", -5, First, Update, deadlines::hpersist, "Remove fields' deadlines"),
+    counted("hash", "httl", -5, First, Read, deadlines::httl::<SECONDS>, "Read the seconds that fields have left"),
+    counted("hash", "hpttl", -5, First, Read, deadlines::httl::<MILLISECONDS>, "Read the milliseconds that fields have left"),
+    counted("hash", "hexpiretime", -5, First, Read, deadlines::httl::<UNIX_SECONDS>, "Read fields' deadlines in Unix seconds"),
+    counted("hash", "hpexpiretime", -5, First, Read, deadlines::httl::<UNIX_MILLISECONDS>, "Read fields' deadlines in Unix milliseconds"),
 
     counted("sorted-set", "zadd", -4, First, Update, sorted::write::zadd, "Add members or change their scores"),
     counted("sorted-set", "zincrby", 4, First, Update, sorted::write::zincrby, "Add to a member's score"),

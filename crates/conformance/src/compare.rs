@@ -5,7 +5,7 @@ use tenure_commands::Call;
 use tenure_resp::{Request, Value};
 
 use crate::script::TIME_STEP_SECONDS;
-use crate::{Script, Server};
+use crate::{Family, Script, Server};
 
 const SHOWN_COMMANDS: usize = 12;
 /// Of each command and reply in a report.
@@ -14,6 +14,8 @@ const SHOWN_LETTERS: usize = 1500;
 /// Sends `steps` commands of the script to both servers, and panics at the first difference.
 pub fn compare(script: Script, steps: usize, tenure: &mut impl Server, valkey: &mut impl Server) {
     let seed = script.seed();
+    // Valkey lists only a small hash without deadlines in the order of arrival.
+    let is_in_any_order = script.family() != Family::Plain;
     let mut history = VecDeque::new();
     let mut queued: Vec<Vec<String>> = Vec::new();
     for (step, mut command) in script.take(steps).enumerate() {
@@ -31,6 +33,7 @@ pub fn compare(script: Script, steps: usize, tenure: &mut impl Server, valkey: &
             }
             (ours, theirs) => agree(&command, ours, theirs),
         };
+        let same = same && (is_in_any_order || command[0] != "HGETALL" || ours.value == theirs.value);
         let same = same && (ours.marker, &ours.markers) == (theirs.marker, &theirs.markers)
             || would_wait(&ours.value, &theirs.value);
         history.truncate(SHOWN_COMMANDS - 1);
@@ -142,11 +145,12 @@ fn agree(command: &[String], ours: &Value, theirs: &Value) -> bool {
     };
     match &command[0][..] {
         _ if ours == theirs => true,
-        "SPOP" | "SRANDMEMBER" | "ZRANDMEMBER" => leaves(ours).len() == leaves(theirs).len(),
-        "SMEMBERS" | "SUNION" | "SINTER" | "SDIFF" => in_any_order(ours, theirs, 1),
-        "SSCAN" | "ZSCAN" => match (ours.as_array(), theirs.as_array()) {
+        "SPOP" | "SRANDMEMBER" | "ZRANDMEMBER" | "HRANDFIELD" => leaves(ours).len() == leaves(theirs).len(),
+        "SMEMBERS" | "SUNION" | "SINTER" | "SDIFF" | "HKEYS" | "HVALS" => in_any_order(ours, theirs, 1),
+        "HGETALL" => in_any_order(ours, theirs, 2),
+        "SSCAN" | "ZSCAN" | "HSCAN" => match (ours.as_array(), theirs.as_array()) {
             (Some([our_cursor, ours]), Some([cursor, theirs])) => {
-                let width = if command[0] == "SSCAN" || has("NOSCORES") { 1 } else { 2 };
+                let width = if command[0] == "SSCAN" || has("NOSCORES") || has("NOVALUES") { 1 } else { 2 };
                 our_cursor == cursor
                     && in_any_order(&with_plain_numbers(ours), &with_plain_numbers(theirs), width)
             }
@@ -197,6 +201,12 @@ fn without_circumstances(value: &Value) -> Value {
 
 /// The two servers read their clocks at different moments. Only times of absolute origin are exact.
 fn agree_on_time(command: &str, ours: &Value, theirs: &Value) -> bool {
+    if let (Value::Array(ours), Value::Array(theirs), Some(command)) =
+        (ours, theirs, command.strip_prefix('H'))
+    {
+        let is_near = |(ours, theirs)| ours == theirs || agree_on_time(command, ours, theirs);
+        return ours.len() == theirs.len() && ours.iter().zip(theirs).all(is_near);
+    }
     let (slack, exact_from) = match command {
         "TTL" => (TIME_STEP_SECONDS / 2, i64::MAX),
         "PTTL" => (TIME_STEP_SECONDS * 500, i64::MAX),

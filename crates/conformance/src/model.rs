@@ -4,7 +4,9 @@ use std::time::UNIX_EPOCH;
 use bytes::{Bytes, BytesMut};
 use tenure_collections::testing::MemoryPages;
 use tenure_collections::{Pages, Shape, Update};
-use tenure_commands::{Access, Call, Entry, Keyspace, Sequence, ServerCommand, describe_commands};
+use tenure_commands::{
+    Access, Call, Entry, HASH, Keyspace, Sequence, ServerCommand, describe_commands, is_collection, type_of,
+};
 use tenure_resp::{Protocol, Reply, Request};
 use tenure_scripts::{Library, Run};
 
@@ -24,7 +26,7 @@ pub struct Model {
     pub pages: MemoryPages,
     map: Map,
     /// To any key. It serves as every key's version.
-    writes: u128,
+    pub writes: u128,
     scripts: Library,
 }
 
@@ -113,6 +115,17 @@ impl<'a> CheckedKeys<'a> {
         (0..self.call.key_count()).filter(is_same).any(|other| self.call.needs_value(other))
     }
 
+    /// S11: a read may end a hash's fields.
+    fn name_to_change(&self, key: usize) -> Bytes {
+        let kind = self.model.map.get(self.call.key(key)).map(|&(kind, ..)| kind);
+        let is_mapped_hash = kind.is_some_and(|kind| is_collection(kind) && type_of(kind) == HASH);
+        if is_mapped_hash && self.access == Access::Read {
+            self.call.key_bytes(key)
+        } else {
+            self.name(key, Access::Read)
+        }
+    }
+
     fn name(&self, key: usize, forbidden: Access) -> Bytes {
         assert!(key < self.call.key_count(), "{:?} used a key that it did not declare", self.call.request());
         assert_ne!(self.access, forbidden, "{:?} overstepped its access", self.call.request());
@@ -137,7 +150,7 @@ impl Keyspace for CheckedKeys<'_> {
     fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
         assert!(value.len() <= self.max_value_bytes() && deadline_ms.is_none_or(|ms| ms > self.now_ms()));
         self.note_write();
-        self.model.map.insert(self.name(key, Access::Read), (kind, deadline_ms, value));
+        self.model.map.insert(self.name_to_change(key), (kind, deadline_ms, value));
     }
 
     fn pages(&self) -> &dyn Pages {
@@ -151,7 +164,7 @@ impl Keyspace for CheckedKeys<'_> {
 
     fn delete(&mut self, key: usize) {
         self.note_write();
-        self.model.map.remove(&self.name(key, Access::Read));
+        self.model.map.remove(&self.name_to_change(key));
     }
 
     fn version(&self, _: usize) -> u128 {

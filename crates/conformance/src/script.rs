@@ -70,6 +70,10 @@ impl Script {
         (0..KEYS).map(|number| format!("{{{}}}{number}", self.seed)).collect()
     }
 
+    pub(crate) fn family(&self) -> Family {
+        self.family
+    }
+
     pub fn seed(&self) -> u64 {
         self.seed
     }
@@ -171,6 +175,7 @@ impl Script {
             }
             "(recent" => format!("({}", self.word("recent")),
             "absent" => format!("{{{}}}absent", self.seed),
+            "kilobytes" => "k".repeat(self.random.random_range(0..5000)),
             "rank" => self.random.random_range(-(self.members as i32)..=self.members as i32).to_string(),
             // Few digits, since Valkey does not always print the fewest.
             "quarters" => (f64::from(self.random.random_range(-400..400)) / 4.0).to_string(),

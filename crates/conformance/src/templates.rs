@@ -11,6 +11,7 @@ pub enum Family {
     SortedSets,
     Geo,
     Sets,
+    Hashes,
     Lists,
     Streams,
     Bitmaps,
@@ -23,6 +24,7 @@ impl Family {
         Family::SortedSets,
         Family::Geo,
         Family::Sets,
+        Family::Hashes,
         Family::Lists,
         Family::Streams,
         Family::Bitmaps,
@@ -35,6 +37,7 @@ impl Family {
             Family::SortedSets => SORTED_SETS,
             Family::Geo => GEO,
             Family::Sets => SETS,
+            Family::Hashes => HASHES,
             Family::Lists => LISTS,
             Family::Streams => STREAMS,
             Family::Bitmaps => BITMAPS,
@@ -108,6 +111,17 @@ const SETS: &[&str] = &[
     "SSCAN key 0 scanning* COUNT 99999", "SUNION key key*", "SINTER key key*", "SDIFF key key*", "SUNIONSTORE key key key*",
     "SINTERSTORE key key key?", "SDIFFSTORE key key key?", "SINTERCARD #key limiting?", "SINTERCARD few key",
     "SORT key ALPHA sorting*", "SORT key BY nosort STORE key",
+];
+
+#[rustfmt::skip]
+const HASHES: &[&str] = &[
+    "HSET key valued+", "HSET key valued+", "HSET key member long", "HSETNX key member value", "HDEL key member+", "HGET key member",
+    "HMGET key member+", "HGETALL key", "HKEYS key", "HVALS key", "HLEN key", "HEXISTS key member", "HSTRLEN key member",
+    "HINCRBY key member whole", "HINCRBYFLOAT key member quarters", "HGETDEL key fields", "HRANDFIELD key amount? withvalues?",
+    "HSCAN key 0 scanning* COUNT 99999", "HEXPIRE key seconds condition? fields", "HPEXPIRE key milliseconds condition* fields",
+    "HEXPIREAT key date condition? fields", "HPEXPIREAT key instant condition? fields", "HPERSIST key fields", "HTTL key fields",
+    "HPTTL key fields", "HEXPIRETIME key fields", "HPEXPIRETIME key fields", "HGETEX key option? option? fields",
+    "HSETEX key hsetting* FIELDS #valued", "HSETEX key EX seconds FIELDS #valued", "SET key text KEEPTTL",
 ];
 
 #[rustfmt::skip]
@@ -189,6 +203,12 @@ pub(crate) const CHOICES: &[(&str, &[&str])] = &[
     ("shape", &["BYRADIUS distance unit", "BYBOX distance length unit"]),
     ("polygon", &["3 east north east north point", "5 east north east north east north east north east north", "few east north"]),
     ("finding", &["WITHDIST", "WITHCOORD", "withhash", "ASC", "ASC", "DESC", "COUNT amount", "COUNT 3", "COUNT 99999 ANY"]),
+
+    ("valued", &["member whole", "member text"]),
+    ("long", &["x", "kilobytes"]),
+    ("fields", &["FIELDS #member", "FIELDS #member", "FIELDS #member", "fields #member", "FIELDS index member", "OTHER 1 member"]),
+    ("withvalues", &["WITHVALUES"]),
+    ("hsetting", &["NX", "XX", "FNX", "fxx", "KEEPTTL", "EX seconds", "PX milliseconds", "EXAT date", "PXAT instant", "PERSIST"]),
 
     ("side", &["LEFT", "right", "left", "RIGHT", "LEFT", "RIGHT", "UP"]),
     ("beside", &["BEFORE", "after", "before", "AFTER", "ON"]),

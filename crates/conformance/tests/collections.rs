@@ -34,13 +34,13 @@ fn the_nearest_few_are_found_without_measuring_the_rest() {
     model.say(&naming("GEOADD city", 30_000, |number| format!("{} d{number}", place())));
     for _ in 0..5 {
         let search = format!("GEOSEARCH city FROMLONLAT {} BYRADIUS 500 km ASC", place());
-        model.say(&format!("{search} COUNT 20"));
-        let before = model.pauses;
+        let before = model.pages.asked.get();
         let nearest = texts(&model.say(&format!("{search} COUNT 20")));
-        let between = model.pauses;
+        let between = model.pages.asked.get();
         let all = texts(&model.say(&search));
         assert_eq!((all.len(), &nearest[..]), (30_000, &all[..20]));
-        assert!((between - before) * 10 < model.pauses - between, "{before}, {between}, {}", model.pauses);
+        let after = model.pages.asked.get();
+        assert!((between - before) * 5 < after - between, "{before}, {between}, {after}");
     }
 }
 

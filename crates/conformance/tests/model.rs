@@ -1,6 +1,7 @@
 //! What needs no Valkey: the commands' contract with the store, time, limits, and Tenure's own commands.
 
-use tenure_commands::{Call, Rejection, encode_hash};
+use bytes::Bytes;
+use tenure_commands::{Call, Rejection};
 use tenure_conformance::{Model, Script, Server};
 use tenure_resp::{Protocol, Request, Value};
 
@@ -62,8 +63,7 @@ fn a_dumped_key_loads_under_another_name() {
     let mut model = Model::new(Protocol::Resp2);
     model.say("HSET trip rider ana fare 12");
     model.say("PEXPIREAT trip 90000000000000");
-    let value = encode_hash([(&b"rider"[..], &b"ana"[..]), (b"fare", b"12")].into_iter());
-    assert_eq!(value, &b"\x01\x05\0\0\0\x03\0\0\0riderana\x04\0\0\0\x02\0\0\0fare12"[..]);
+    let value = Bytes::from_static(b"\x01\x05\0\0\0\x03\0\0\0riderana\x04\0\0\0\x02\0\0\0fare12");
     let dumped = vec![Value::Integer(1), Value::Integer(90_000_000_000_000), Value::Bulk(value.clone())];
     assert_eq!(model.say("TENURE.DUMP trip"), Value::Array(dumped));
     model.ask(&[&b"TENURE.LOAD"[..], b"copy", b"1", b"90000000000000", &value]);
@@ -73,7 +73,7 @@ fn a_dumped_key_loads_under_another_name() {
 #[test]
 fn a_malformed_hash_is_never_loaded() {
     let mut model = Model::new(Protocol::Resp2);
-    let good = encode_hash([(&b"name"[..], &b"value"[..])].into_iter());
+    let good = b"\x01\x04\0\0\0\x05\0\0\0namevalue";
     let truncated = (0..good.len()).map(|length| good[..length].to_vec());
     for bad in truncated.chain([[&good[..], &good[1..]].concat(), [&[2], &good[1..]].concat()]) {
         assert!(

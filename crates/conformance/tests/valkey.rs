@@ -43,6 +43,7 @@ families! {
     sorted_sets_get_the_same_replies: SortedSets,
     places_get_the_same_replies: Geo,
     sets_get_the_same_replies: Sets,
+    hashes_get_the_same_replies: Hashes,
     lists_get_the_same_replies: Lists,
     streams_get_the_same_replies: Streams,
     bitmaps_get_the_same_replies: Bitmaps,

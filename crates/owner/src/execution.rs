@@ -106,7 +106,6 @@ fn run_transaction(
                 *first_key += call.key_count();
             }
             Step::Eval(eval) => {
-                sequence.finish(keys, reply.position())?;
                 script.get_or_insert_default().run(eval, keys, *first_key, seed, reply)?;
                 *first_key += eval.call.key_count();
             }
@@ -117,7 +116,7 @@ fn run_transaction(
         }
         (*done, *step_start) = (*done + 1, reply.position());
     }
-    sequence.finish(keys, reply.position())
+    Ok(())
 }
 
 #[inline(never)]

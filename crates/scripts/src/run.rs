@@ -15,7 +15,6 @@ use crate::script::{Outcome, Script};
 const FEW_KEYS: usize = 8;
 const COPIED_AT_ONCE: usize = 1 << 20;
 
-/// Until it has ended, the keyspace may lack some changes, so nothing else may use it.
 #[derive(Default)]
 pub struct Run {
     script: Option<Script>,
@@ -90,7 +89,6 @@ impl Run {
             }
         }
         let held_bytes = reply.position() + self.output.len();
-        self.sequence.finish(&mut ScriptKeys { keys, first, declared, more: &[], held_bytes }, 0)?;
         while !self.output.is_empty() {
             if keys.must_stop(held_bytes) {
                 return Err(Stopped);

@@ -68,10 +68,10 @@ impl Copier {
         loop {
             let (mut batch, time) = self.nodes[node].using(|source| {
                 let batch = source.read(keys)?;
-                source.time_of(&batch.records).map(|time| (batch, time))
+                source.time_of(&batch).map(|time| (batch, time))
             })?;
-            if time.map_or(Ok(true), |time| time.translate(&mut batch.records, &mut self.cluster))? {
-                return Ok(batch);
+            if time.map_or(Ok(true), |time| time.translate(batch.deadlines(), &mut self.cluster))? {
+                return Ok(batch.encoded());
             }
             ensure!(
                 began.elapsed() < PATIENCE,

@@ -6,7 +6,6 @@ use anyhow::{Context, Result};
 use tenure_resp::Value;
 
 use crate::cluster::Cluster;
-use crate::record::Record;
 
 /// A source whose clock is this close to the cluster's has its deadlines copied exactly.
 const AGREEMENT_MS: i64 = 1000;
@@ -18,17 +17,19 @@ pub(crate) struct SourceTime {
 }
 
 impl SourceTime {
-    /// Leaves each key the time that it had left at the source. False if the two clocks were read too far apart.
-    pub fn translate(&self, records: &mut [Record], cluster: &mut Cluster) -> Result<bool> {
+    /// Leaves each key and field the time that it had left at the source. False if the two clocks were read too far apart.
+    pub fn translate<'a>(
+        &self,
+        deadlines: impl Iterator<Item = &'a mut u64>,
+        cluster: &mut Cluster,
+    ) -> Result<bool> {
         let lag_ms = time_of(cluster)? - self.unix_ms;
         let apart_ms = self.asked.elapsed().as_millis() as i64;
         if apart_ms > AGREEMENT_MS {
             return Ok(false);
         }
         if !(-AGREEMENT_MS..=AGREEMENT_MS + apart_ms).contains(&lag_ms) {
-            for record in records.iter_mut().filter(|record| record.deadline_ms != 0) {
-                record.deadline_ms = (record.deadline_ms as i64).saturating_add(lag_ms).max(1) as u64;
-            }
+            deadlines.for_each(|ms| *ms = (*ms as i64).saturating_add(lag_ms).max(1) as u64);
         }
         Ok(true)
     }

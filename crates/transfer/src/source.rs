@@ -1,11 +1,11 @@
 //! Reading one Redis or Valkey server. Nothing here writes to it.
 
-use std::collections::HashSet;
+use std::collections::{BinaryHeap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use tenure_commands::{HASH, STREAM, STRING, encode_hash, encode_whole, type_named, whole_read};
+use tenure_commands::{Field, HASH, STREAM, STRING, encode_hash, encode_whole, type_named, whole_read};
 use tenure_resp::{Value, key_slot};
 
 use crate::connection::{Connection, Endpoint, printable};
@@ -21,7 +21,7 @@ const CONFIRMATION_PAUSE: Duration = Duration::from_millis(100);
 const TYPE_CHANGED: &str = "its type changed while it was read";
 const HASH_ATTEMPTS: usize = 4;
 /// What `HPEXPIRETIME` answers for a field that exists and has no deadline.
-const LASTING: Value = Value::Integer(-1);
+const LASTING: i64 = -1;
 
 pub(crate) struct Source {
     pub connection: Connection,
@@ -35,7 +35,17 @@ pub(crate) struct Source {
 #[derive(Default)]
 pub(crate) struct Batch {
     pub records: Vec<Record>,
+    /// They become records once their fields' deadlines are in the cluster's time.
+    hashes: Vec<Hash>,
     pub omissions: Vec<Omission>,
+}
+
+/// A deadline of 0 means none.
+struct Hash {
+    key: Bytes,
+    deadline_ms: u64,
+    /// Names, values and deadlines.
+    fields: Vec<(Bytes, Bytes, u64)>,
 }
 
 impl Source {
@@ -132,20 +142,39 @@ impl Source {
         Ok(batch)
     }
 
-    /// The present, in the terms of these records' deadlines. It comes from one of their keys, because a user who
+    /// The present, in the terms of this batch's deadlines. It comes from one of its keys or fields, because a user who
     /// may only read is not allowed `TIME`. `None` if none of them has a deadline, or none has one any more.
-    pub fn time_of(&mut self, records: &[Record]) -> Result<Option<SourceTime>> {
-        let mut expiring: Vec<_> = records.iter().filter(|record| record.deadline_ms != 0).collect();
-        expiring.sort_unstable_by_key(|record| record.deadline_ms);
-        while let Some(Record { key, .. }) = expiring.pop() {
+    pub fn time_of(&mut self, batch: &Batch) -> Result<Option<SourceTime>> {
+        let records = batch.records.iter().map(|record| (record.deadline_ms, &record.key, None));
+        let hashes = batch.hashes.iter().flat_map(|hash| {
+            let fields =
+                hash.fields.iter().map(|(name, _, deadline_ms)| (*deadline_ms, &hash.key, Some(name)));
+            fields.chain([(hash.deadline_ms, &hash.key, None)])
+        });
+        let mut expiring =
+            BinaryHeap::from_iter(records.chain(hashes).filter(|&(deadline_ms, ..)| deadline_ms != 0));
+        while let Some((_, key, field)) = expiring.pop() {
             let asked = Instant::now();
             if !self.has_absolute_deadlines {
                 return Ok(Some(SourceTime { unix_ms: RELATIVE_ORIGIN_MS as i64, asked }));
             }
-            let (deadlines, left) =
-                self.with_deadlines(&[std::slice::from_ref(key)], |_| vec![b"PTTL", key])?.remove(0);
-            if let (Some(deadline_ms @ 1..), Some(left_ms @ 1..)) = (deadlines[0], left.as_integer()) {
-                return Ok(Some(SourceTime { unix_ms: deadline_ms as i64 - left_ms, asked }));
+            self.connection.queue(&["MULTI"]);
+            for command in ["PEXPIRETIME", "PTTL"] {
+                match field {
+                    Some(name) => {
+                        self.connection.queue(&[format!("H{command}").as_bytes(), key, b"FIELDS", b"1", name])
+                    }
+                    None => self.connection.queue(&[command.as_bytes(), key]),
+                }
+            }
+            self.connection.queue(&["EXEC"]);
+            (0..3).try_for_each(|_| self.receive().map(drop))?;
+            let number =
+                |reply: &Value| reply.as_array().and_then(<[_]>::first).unwrap_or(reply).as_integer();
+            if let Some([deadline, left]) = self.receive()?.as_array()
+                && let (Some(deadline_ms @ 1..), Some(left_ms @ 1..)) = (number(deadline), number(left))
+            {
+                return Ok(Some(SourceTime { unix_ms: deadline_ms - left_ms, asked }));
             }
         }
         Ok(None)
@@ -201,32 +230,34 @@ impl Source {
             if items.is_empty() {
                 continue;
             }
-            let items: Option<Vec<&[u8]>> = items.iter().map(|item| Some(&item.as_bytes()?[..])).collect();
-            let items =
-                items.filter(|items| items.len() % 2 == 0).context("the reply to HGETALL is malformed")?;
-            let pairs = items.as_chunks().0.iter().map(|&[name, value]| (name, value));
+            let fields = items
+                .chunks(2)
+                .map(|pair| Some((pair[0].as_bytes()?.clone(), pair.get(1)?.as_bytes()?.clone(), 0)));
+            let fields: Vec<_> =
+                fields.collect::<Option<_>>().context("the reply to HGETALL is malformed")?;
             if self.has_field_deadlines {
-                let count = pairs.len().to_string();
+                let count = fields.len().to_string();
                 let head = [b"HPEXPIRETIME", &key[..], b"FIELDS", count.as_bytes()];
-                self.connection
-                    .queue(&head.into_iter().chain(pairs.clone().map(|(name, _)| name)).collect::<Vec<_>>());
+                self.connection.queue(&Vec::from_iter(
+                    head.into_iter().chain(fields.iter().map(|(name, ..)| &name[..])),
+                ));
             }
-            hashes.push(Record { key, kind: HASH, deadline_ms, value: encode_hash(pairs) });
+            hashes.push(Hash { key, deadline_ms, fields });
         }
         if !self.has_field_deadlines {
-            batch.records.append(&mut hashes);
+            batch.hashes.append(&mut hashes);
         }
         let mut changed = Vec::new();
-        for hash in hashes {
-            let deadlines = self.receive()?;
-            let deadlines = deadlines.as_array().unwrap_or_default();
-            if deadlines.iter().any(|deadline| deadline.as_integer() >= Some(0)) {
-                batch.omit(hash.key, "some of its fields have deadlines of their own");
-            } else if !deadlines.is_empty() && deadlines.iter().all(|deadline| *deadline == LASTING) {
-                batch.records.push(hash);
-            } else {
-                changed.push(hash.key);
-            }
+        for mut hash in hashes {
+            let reply = self.receive()?;
+            let deadlines = reply
+                .as_array()
+                .unwrap_or_default()
+                .iter()
+                .map_while(|ms| ms.as_integer().filter(|&ms| ms >= LASTING));
+            let known =
+                hash.fields.iter_mut().zip(deadlines).map(|(field, ms)| field.2 = ms.max(0) as u64).count();
+            if known == hash.fields.len() { batch.hashes.push(hash) } else { changed.push(hash.key) }
         }
         Ok(changed)
     }
@@ -289,6 +320,30 @@ fn naming<'a>(command: &'a [u8], keys: &'a [Bytes]) -> Vec<&'a [u8]> {
 }
 
 impl Batch {
+    pub fn deadlines(&mut self) -> impl Iterator<Item = &mut u64> {
+        let hashes = self.hashes.iter_mut();
+        let of_hashes = hashes
+            .flat_map(|hash| hash.fields.iter_mut().map(|field| &mut field.2).chain([&mut hash.deadline_ms]));
+        self.records.iter_mut().map(|record| &mut record.deadline_ms).chain(of_hashes).filter(|ms| **ms != 0)
+    }
+
+    /// Makes records of its hashes.
+    pub fn encoded(mut self) -> Batch {
+        let some = |ms: u64| Some(ms).filter(|&ms| ms != 0);
+        for Hash { key, deadline_ms, fields } in std::mem::take(&mut self.hashes) {
+            let fields = Vec::from_iter(
+                fields.iter().map(|(name, value, ms)| (&name[..], Field { value, deadline_ms: some(*ms) })),
+            );
+            match encode_hash(&fields, some(deadline_ms)) {
+                Some((kind, ms, value)) => {
+                    self.records.push(Record { key, kind, deadline_ms: ms.unwrap_or(0), value })
+                }
+                None => self.omit(key, "the hash is too large"),
+            }
+        }
+        self
+    }
+
     /// Those of the keys that it was read for which the source did not have.
     pub fn absent(&self, keys: &[Bytes]) -> Vec<Bytes> {
         let omitted = self.omissions.iter().map(|omission| &omission.key);

@@ -3,8 +3,7 @@
 use bytes::Bytes;
 use tenure_resp::{Reply, Request, parse_integer};
 
-use super::hash_read::hash_fields;
-use super::hash_write::set_fields;
+use super::hash;
 use super::string::string_value;
 use super::{integer, update};
 use crate::failure::{Failure, Outcome};
@@ -47,10 +46,12 @@ pub(crate) fn incrbyfloat(request: &Request, keys: &mut Scope<'_>, reply: &mut R
 
 pub(crate) fn hincrby(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let (name, step) = (request.argument(2), integer(request.argument(3))?);
-    let old = parse_integer(hash_fields(keys)?.get(name).unwrap_or(b"0"));
-    let sum = old.ok_or(Failure::Other("hash value is not an integer"))?.checked_add(step).ok_or(OVERFLOW)?;
-    reply.integer(sum);
-    set_fields(keys, [(name, itoa::Buffer::new().format(sum).as_bytes())]).map(drop)
+    hash::write::update(name, keys, |old| {
+        let old = parse_integer(old.unwrap_or(b"0")).ok_or(Failure::Other("hash value is not an integer"))?;
+        let sum = old.checked_add(step).ok_or(OVERFLOW)?;
+        reply.integer(sum);
+        Ok(sum.to_string())
+    })
 }
 
 pub(crate) fn hincrbyfloat(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -58,8 +59,8 @@ pub(crate) fn hincrbyfloat(request: &Request, keys: &mut Scope<'_>, reply: &mut 
     if !step.is_finite() {
         return Err(Failure::Other("value is NaN or Infinity"));
     }
-    let old = Float::parse(hash_fields(keys)?.get(name).unwrap_or(b"0"));
-    let sum = old.ok_or(Failure::Other("hash value is not a float"))?.sum_as_text(step).ok_or(NOT_FINITE)?;
-    reply.bulk(&sum);
-    set_fields(keys, [(name, sum.as_bytes())]).map(drop)
+    hash::write::update(name, keys, |old| {
+        let old = Float::parse(old.unwrap_or(b"0")).ok_or(Failure::Other("hash value is not a float"))?;
+        old.sum_as_text(step).ok_or(NOT_FINITE).inspect(|sum| reply.bulk(sum))
+    })
 }

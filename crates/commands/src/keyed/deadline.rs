@@ -12,15 +12,21 @@ pub(super) enum Unit {
     UnixMilliseconds,
 }
 
+/// Places in [`Unit::ALL`].
+pub(crate) const SECONDS: usize = 0;
+pub(crate) const MILLISECONDS: usize = 1;
+pub(crate) const UNIX_SECONDS: usize = 2;
+pub(crate) const UNIX_MILLISECONDS: usize = 3;
+
 impl Unit {
+    pub(super) const ALL: [Unit; 4] =
+        [Unit::SecondsFromNow, Unit::MillisecondsFromNow, Unit::UnixSeconds, Unit::UnixMilliseconds];
+
     pub(super) fn of_option(option: &[u8]) -> Option<Unit> {
-        let options = [
-            ("ex", Unit::SecondsFromNow),
-            ("px", Unit::MillisecondsFromNow),
-            ("exat", Unit::UnixSeconds),
-            ("pxat", Unit::UnixMilliseconds),
-        ];
-        options.into_iter().find(|(keyword, _)| is(option, keyword)).map(|(_, unit)| unit)
+        ["ex", "px", "exat", "pxat"]
+            .into_iter()
+            .position(|keyword| is(option, keyword))
+            .map(|at| Unit::ALL[at])
     }
 
     /// Milliseconds in one step of this unit, and the Unix time at which it reads zero.

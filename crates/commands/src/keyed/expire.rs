@@ -1,13 +1,16 @@
 //! Setting and reading deadlines.
 
+use tenure_collections::Collection;
 use tenure_resp::{Reply, Request};
 
 use super::deadline::Unit;
+use super::hash::mapped::Summary;
 use super::string::string_value;
 use super::{integer, is, put_unless_past};
 use crate::Scope;
 use crate::call::quote;
 use crate::failure::{Failure, Outcome};
+use crate::kinds::{FADING_HASH, MAPPED_HASH};
 
 pub(crate) fn expire(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     expire_in(Unit::SecondsFromNow, "expire", request, keys, reply)
@@ -42,9 +45,8 @@ pub(crate) fn pexpiretime(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'
 }
 
 pub(crate) fn persist(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
-    reply.count(keys.get(0).is_some_and(|entry| entry.deadline_ms.is_some()).into());
-    change_deadline(keys, None);
-    Ok(())
+    reply.count(keys.get(0).is_some_and(|entry| entry.own_deadline_ms().is_some()).into());
+    change_deadline(keys, None)
 }
 
 pub(crate) fn getex(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -62,13 +64,13 @@ pub(crate) fn getex(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'
     let deadline_ms = expiry.map(|(unit, amount)| unit.parse_positive(amount, keys, "getex")).transpose()?;
     reply.bulk_or_null(string_value(keys)?);
     if persist || deadline_ms.is_some() {
-        change_deadline(keys, deadline_ms);
+        change_deadline(keys, deadline_ms)?;
     }
     Ok(())
 }
 
 #[derive(Default)]
-struct Conditions {
+pub(super) struct Conditions {
     without_deadline: bool,
     with_deadline: bool,
     later: bool,
@@ -76,9 +78,9 @@ struct Conditions {
 }
 
 impl Conditions {
-    fn parse(request: &Request) -> Outcome<Conditions> {
+    pub fn parse<'a>(options: impl Iterator<Item = &'a [u8]>) -> Outcome<Conditions> {
         let mut conditions = Conditions::default();
-        for option in request.arguments_from(3) {
+        for option in options {
             match option {
                 _ if is(option, "nx") => conditions.without_deadline = true,
                 _ if is(option, "xx") => conditions.with_deadline = true,
@@ -98,7 +100,7 @@ impl Conditions {
     }
 
     /// No deadline counts as later than any.
-    fn allow(&self, old: Option<u64>, new: u64) -> bool {
+    pub fn allow(&self, old: Option<u64>, new: u64) -> bool {
         match old {
             None => !self.with_deadline && !self.later,
             Some(old) => !self.without_deadline && (!self.later || new > old) && (!self.earlier || new < old),
@@ -113,26 +115,33 @@ fn expire_in(
     keys: &mut Scope<'_>,
     reply: &mut Reply<'_>,
 ) -> Outcome {
-    let conditions = Conditions::parse(request)?;
+    let conditions = Conditions::parse(request.arguments_from(3))?;
     let deadline_ms = unit.deadline_ms(integer(request.argument(2))?, keys, command)?;
-    let allowed = keys.get(0).is_some_and(|entry| conditions.allow(entry.deadline_ms, deadline_ms));
+    let allowed = keys.get(0).is_some_and(|entry| conditions.allow(entry.own_deadline_ms(), deadline_ms));
     if allowed {
-        change_deadline(keys, Some(deadline_ms));
+        change_deadline(keys, Some(deadline_ms))?;
     }
     reply.count(allowed.into());
     Ok(())
 }
 
 /// The deadline is part of the key's record, so changing it writes the value again.
-fn change_deadline(keys: &mut Scope<'_>, deadline_ms: Option<u64>) {
-    if let Some(entry) = keys.get(0).filter(|entry| entry.deadline_ms != deadline_ms) {
-        let (kind, value) = (entry.kind, keys.bytes(0));
-        put_unless_past(keys, 0, kind, deadline_ms, value);
-    }
+fn change_deadline(keys: &mut Scope<'_>, deadline_ms: Option<u64>) -> Outcome {
+    let Some(entry) = keys.get(0).filter(|entry| entry.own_deadline_ms() != deadline_ms) else {
+        return Ok(());
+    };
+    let (kind, deadline_ms) = match entry.kind {
+        MAPPED_HASH | FADING_HASH => {
+            Summary::decode(Collection::open(entry.value, keys)?.meta())?.record(deadline_ms)
+        }
+        kind => (kind, deadline_ms),
+    };
+    put_unless_past(keys, 0, kind, deadline_ms, keys.bytes(0));
+    Ok(())
 }
 
 fn report_in(unit: Unit, keys: &Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
-    reply.integer(match keys.get(0).map(|entry| entry.deadline_ms) {
+    reply.integer(match keys.get(0).map(|entry| entry.own_deadline_ms()) {
         None => -2,
         Some(None) => -1,
         Some(Some(deadline_ms)) => unit.amount(deadline_ms, keys),

@@ -87,7 +87,7 @@ pub(crate) fn needs_value(request: &Request) -> bool {
 pub(crate) fn set(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let options = Options::parse(request, 3)?;
     let deadline_ms = match options.keep_deadline {
-        true => keys.get(0).and_then(|entry| entry.deadline_ms),
+        true => keys.get(0).and_then(|entry| entry.own_deadline_ms()),
         false => options.deadline_ms(keys, "set")?,
     };
     let allowed = match options.condition {
@@ -157,7 +157,7 @@ pub(crate) fn msetex(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<
         return Ok(());
     }
     let kept: Vec<_> =
-        (0..count).map(|key| keys.get(key)?.deadline_ms.filter(|_| options.keep_deadline)).collect();
+        (0..count).map(|key| keys.get(key)?.own_deadline_ms().filter(|_| options.keep_deadline)).collect();
     store_pairs(request, keys, 2..2 + count * 2, |key| deadline_ms.or(kept[key]))
 }
 

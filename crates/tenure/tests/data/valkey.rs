@@ -42,7 +42,7 @@ fn an_import_keeps_deadlines_and_names_what_it_cannot_take() {
         "HSET trip rider ana fare 12",
         "PEXPIREAT trip 90000000000456",
         "SETRANGE wide\n 10000000 x",
-        "HSETEX partly EX 100000 FIELDS 1 name value",
+        "HSETEX partly PXAT 90000000000789 FIELDS 1 name value",
         "SETRANGE large 10000000 x",
         "SETRANGE huge 20000000 x",
         "SELECT 3",
@@ -56,17 +56,24 @@ fn an_import_keeps_deadlines_and_names_what_it_cannot_take() {
 
     fs::write(cluster.directory.path().join("password"), "sesame\n").unwrap();
     let output = cluster.run(&["import", "--from", &from, "--from-password-file", "password"]);
-    assert_ends(&output, 1, "Imported 3 keys");
-    assert_ends(&output, 1, "5 keys were left out");
+    assert_ends(&output, 1, "Imported 4 keys");
+    assert_ends(&output, 1, "4 keys were left out");
     let named = String::from_utf8(output.stdout).unwrap();
     let mut named: Vec<_> = named.lines().map(|line| line.split_once('\t').unwrap().0).collect();
     named.sort();
-    assert_eq!(named, [r#""huge""#, r#""large""#, r#""partly""#, r#""wide\n""#, "1 keys in db3"]);
+    assert_eq!(named, [r#""huge""#, r#""large""#, r#""wide\n""#, "1 keys in db3"]);
 
     let mut imported = cluster.connect();
-    for question in
-        ["GET plain", "TTL plain", "GET expiring", "PEXPIRETIME expiring", "HGETALL trip", "PEXPIRETIME trip"]
-    {
+    for question in [
+        "GET plain",
+        "TTL plain",
+        "GET expiring",
+        "PEXPIRETIME expiring",
+        "HGETALL trip",
+        "PEXPIRETIME trip",
+        "TTL partly",
+        "HPEXPIRETIME partly FIELDS 1 name",
+    ] {
         assert_eq!(imported.say(question), source.say(question), "{question}");
     }
 }

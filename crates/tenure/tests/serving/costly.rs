@@ -104,26 +104,25 @@ fn many_changes_to_one_value_take_time_in_proportion() {
 fn a_transaction_that_takes_too_long_changes_nothing() {
     let cluster = Cluster::start(1, 1);
     let mut wire = cluster.connect(0);
-    assert_eq!(wire.call(&format!("HSET {{t}}hash {} 1", "a".repeat(LARGEST - 100))), Value::Integer(1));
+    assert_eq!(wire.call(&format!("HSET {{t}}hash {} 1", "a".repeat(LARGEST / 4 - 100))), Value::Integer(1));
     let searches = (0..30_000).flat_map(|_| ["INCR {t}count", "HSCAN {t}hash 0 MATCH *b"].map(String::from));
     assert!(is_over_budget(&transact(&mut wire, searches)));
     assert_eq!(wire.call("GET {t}count"), Value::Null);
 }
 
 #[test]
-fn a_hash_that_is_changed_often_keeps_to_the_limit_on_values() {
+fn each_field_of_a_hash_keeps_to_the_limit_on_values() {
     let cluster = Cluster::start(1, 1);
-    // With the version, and the lengths and names of two fields, it leaves room for one byte.
-    let fill = format!("HSET hash a {}", "x".repeat(LARGEST - 20));
-    let changes =
-        ["HSET hash b 12", "HSET hash b 12 b 1", "HSET hash b 2 c 1", "HMGET hash b c"].map(String::from);
-    let reads = vec!["HLEN hash".to_owned(); 20];
-    let replies = transact(&mut cluster.connect(0), [fill].into_iter().chain(reads).chain(changes));
-    let [.., too_long, fitting, too_many, fields] = replies.as_array().unwrap() else {
-        panic!("{replies:?}")
-    };
-    assert_eq!([too_long, too_many].map(error_code), [Some("ERR"); 2]);
-    assert_eq!((fitting, fields), (&Value::Integer(1), &Value::Array(vec![bulk("1"), Value::Null])));
+    let [fitting, too_long] = [LARGEST - 20, LARGEST].map(|length| "x".repeat(length));
+    let changes = [
+        format!("HSET hash a {fitting} b {fitting}"),
+        format!("HSET hash c 1 d {too_long}"),
+        "HKEYS hash".into(),
+    ];
+    let replies = transact(&mut cluster.connect(0), changes);
+    let [added, refused, fields] = replies.as_array().unwrap() else { panic!("{replies:?}") };
+    assert_eq!((added, error_code(refused)), (&Value::Integer(2), Some("ERR")));
+    assert_eq!(fields, &Value::Array(vec![bulk("a"), bulk("b")]));
 }
 
 /// Its index is merged in several steps, from the owner's own log and then from one that it has inherited.

@@ -83,15 +83,12 @@ impl<'a> SortedSet<'a> {
 
     /// `old`: the score that it has.
     pub fn put(&mut self, member: &[u8], old: Option<f64>, score: f64) -> Outcome {
-        let (key, value) = (scattered(member), encode_score(score));
         match old {
             Some(old) if old == score => return Ok(()),
-            Some(old) => {
-                self.0.remove_present(ORDER, &ordered(old, member))?;
-                self.0.put(MEMBERS, &key, &value)?;
-            }
-            None => self.0.put_new(MEMBERS, &key, &value)?,
+            Some(old) => self.remove((old, member))?,
+            None => {}
         }
+        self.0.put_new(MEMBERS, &scattered(member), &encode_score(score))?;
         Ok(self.0.put_new(ORDER, &ordered(score, member), &[])?)
     }
 
