@@ -61,6 +61,8 @@ struct Ended {
 
 pub(crate) struct Lengthy {
     handler: Coroutine<Answer, Question, Ended>,
+    /// Of the pages that were copied for it. The keyspace counts the others.
+    copied_bytes: usize,
     /// Once the handler has ended.
     unwritten: BytesMut,
 }
@@ -92,7 +94,7 @@ impl Lengthy {
             call.execute_in(&mut scope, &mut Reply::new(&mut reply, protocol));
             Ended { reply, changes: keys.changes }
         });
-        Ok(Lengthy { handler, unwritten: BytesMut::new() })
+        Ok(Lengthy { handler, copied_bytes: 0, unwritten: BytesMut::new() })
     }
 
     /// Returns the bytes that it holds, or `None` once its changes are made and its reply is written.
@@ -100,11 +102,18 @@ impl Lengthy {
         let mut answer = Answer::Number(0);
         while !self.handler.done() {
             answer = match self.handler.resume(answer) {
-                CoroutineResult::Yield(Question::Pause(held_bytes)) => return Some(held_bytes),
+                CoroutineResult::Yield(Question::Pause(held_bytes)) => {
+                    return Some(held_bytes.saturating_add(self.copied_bytes));
+                }
                 CoroutineResult::Yield(Question::Now) => Answer::Number(keys.now_ms()),
                 CoroutineResult::Yield(Question::HasPassed(ms)) => Answer::Number(keys.has_passed(ms).into()),
                 CoroutineResult::Yield(Question::Version(key)) => Answer::Version(keys.version(first + key)),
-                CoroutineResult::Yield(Question::Page(id)) => Answer::Page(keys.pages().share(id)),
+                CoroutineResult::Yield(Question::Page(id)) => {
+                    let page = keys.pages().share(id);
+                    self.copied_bytes +=
+                        page.as_ref().ok().filter(|page| page.is_unique()).map_or(0, Bytes::len);
+                    Answer::Page(page)
+                }
                 CoroutineResult::Yield(Question::NewCollection) => {
                     keys.pages().new_collection().map_or(Answer::Stop, Answer::Number)
                 }

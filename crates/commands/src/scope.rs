@@ -186,6 +186,10 @@ impl Pages for Scope<'_> {
         if self.is_counting { self.hold(bytes) } else { Ok(()) }
     }
 
+    fn search(&self, pages: usize) -> Result<(), Error> {
+        if self.is_counting { self.work(pages * MEMBER_EFFORT) } else { Ok(()) }
+    }
+
     fn shape(&self) -> &Shape {
         self.keys.pages().shape()
     }

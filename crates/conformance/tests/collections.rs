@@ -135,6 +135,27 @@ fn small_requests_cannot_ask_for_huge_work() {
 }
 
 #[test]
+fn removing_most_members_costs_only_what_is_kept() {
+    let mut model = roomy_model();
+    for first in [0, 30_000] {
+        model.say(&naming("RPUSH list", 30_000, |number| (first + number).to_string()));
+        model.say(&naming("ZADD sorted", 30_000, |number| format!("{0} {0}", first + number)));
+    }
+    for (key, removal, read, kept) in [
+        ("list", "LTRIM list 7 9", "LRANGE list 0 -1", ["7", "8", "9"]),
+        ("sorted", "ZREMRANGEBYSCORE sorted (1 59998", "ZRANGE sorted 0 -1", ["0", "1", "59999"]),
+    ] {
+        model.say(&format!("PEXPIRE {key} 5000"));
+        let before = model.pages.asked.get();
+        model.say(removal);
+        let asked = model.pages.asked.get() - before;
+        assert!(asked < 10_000, "{key}: {asked}");
+        assert_eq!(texts(&model.say(read)), kept);
+        assert_eq!(model.say(&format!("PTTL {key}")), Value::Integer(5000));
+    }
+}
+
+#[test]
 fn an_approximate_trim_keeps_at_least_what_was_asked() {
     let mut model = roomy_model();
     for added in 1..=1000 {
