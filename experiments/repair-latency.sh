@@ -33,6 +33,7 @@ load=$!
 for ((spells = 0; spells < 8; spells++)); do
     while (($(date +%s) < start + 2 + 10 * spells)); do sleep 0.05; done
     if timeout 4 "$tenure" repair --pool $pool >>"$work/repair.log" 2>&1; then break; fi
+    "$tenure" repair --pool $pool --cancel >>"$work/repair.log" 2>&1
 done
 wait $load
 python3 - "$work/bench/timeline.json" $spells <<'PYTHON'

@@ -18,7 +18,7 @@ the member's segments as victims.
 **The tool only asks.** It keeps changing a notice word that workers watch, and they stop two seconds after the last change. At first an interrupted
 `repair` left no state. Now [the planner asks in its place](standing-orders.md).
 
-**Pacing.** A worker rests at least as long as each cycle took. One that has requests also keeps to 4 MiB a second, in small cycles, unless its round trips are too slow
+**Pacing.** A worker rests at least as long as each cycle took. One that has requests also keeps to [a rate](#pacing-by-latency), at first always 4 MiB a second, in small cycles, unless its round trips are too slow
 to reach that without large ones (`copies/pace.rs`). Rests alone did not suit both a fast network and a slow one: see [below](#latency).
 [Real machines](scale.md#repair-took-nine-minutes-or-for-ever) set the large cycles' size and rank.
 
@@ -45,6 +45,23 @@ With each busy worker held to 4 MiB a second, six runs gave 0.98 to 1.24 for `GE
 On a machine that had other work, one run gave 1.47 and 1.76.
 
 Large cycles are needed where a round trip takes milliseconds: small ones copied 1.5 MB a second there.
+
+## Pacing by latency
+
+The fixed rate held even for 50 requests a second, so a machine of 200 GB would have taken 94 minutes. Pacing by spare time alone was not built: the table above shows p99 doubling on workers that had plenty.
+Now the rate follows what it costs. Every read waits for a confirmation, whose time includes the worker's own bursts and the memory node's. A worker keeps a histogram of those from before the repair, and
+ten times a second moves its rate towards the one at which 1% take over 1.5 times the earlier p99. It also slows down when over 80% busy.
+
+One compute thread, four memory nodes in tmpfs with one emptied, and debug builds, on a machine with about twice as many runnable threads as cores:
+
+| To copy, MiB | Requests a second | Fixed rate, MiB/s | Now, MiB/s | `GET` p99 before and during, ms |
+|---|---|---|---|---|
+| 120 | 50 | 3.6, 3.8 | 18.8, 20.0 | 7.2 and 6.7; 5.5 and 5.4 |
+| 120 | 20,000 | 3.8, 3.8 | 18.2, 17.9 | 10.8 and 10.6; 9.6 and 8.8 |
+| 390 | 50 | | 37.7 | 8.7 and 10.8 |
+| 390 | 20,000 | | 30.9 | 16.1 and 20.9 |
+
+The short repairs end while the rate is still rising. The other load set the p99 here, which hides a cycle's bursts. On a quiet machine the rate should settle lower, and that has not been measured. Nor are writes' waits an input.
 
 ## What failed
 

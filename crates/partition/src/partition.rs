@@ -8,7 +8,7 @@ use tenure_host::now;
 use tenure_pool::{Leases, Moment, PartitionId, Pool};
 
 use crate::authority::{Authority, Hearsay};
-use crate::copies::Pace;
+use crate::copies::{Pace, Service};
 use crate::cycle::Cleaner;
 use crate::format::place::{Segment, SegmentCopy};
 use crate::index::Index;
@@ -57,7 +57,9 @@ impl Site {
 
     /// Clients have lately been served, so repair must leave room for them.
     pub fn note_requests(&self) {
-        self.repair_pace.note_requests(now());
+        let (pool, time_busy) = (&self.segments.pool, tenure_host::time_busy());
+        let service = Service { waits: pool.take_waits(), time_busy, is_repairing: pool.is_repair_wanted() };
+        self.repair_pace.note_requests(now(), service);
     }
 
     pub fn hash(&self, key: &[u8]) -> KeyHash {

@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::select;
-use tenure_host::{Signal, hooks, spawn, timeout};
+use tenure_host::{Instant, Signal, hooks, latest_reading, spawn, timeout};
 use tenure_verbs::{Link, LinkLost, Read};
 
 use crate::member::Member;
@@ -62,7 +62,7 @@ pub struct Lease {
     asked: Cell<Moment>,
     confirmed: Cell<Moment>,
     /// The unanswered reads of the word, oldest first.
-    looks: RefCell<VecDeque<(Moment, Read)>>,
+    looks: RefCell<VecDeque<(Moment, Read, Instant)>>,
     looked: Signal,
     has_ended: Cell<bool>,
     ended: Signal,
@@ -135,7 +135,7 @@ impl Lease {
         if looks.is_empty() {
             self.looked.notify();
         }
-        looks.push_back((self.asked.get(), read));
+        looks.push_back((self.asked.get(), read, latest_reading()));
         true
     }
 
@@ -144,13 +144,14 @@ impl Lease {
         while !self.has_ended() {
             self.looked.until(|| !self.looks.borrow().is_empty()).await;
             let answer = poll_fn(|context| self.looks.borrow_mut()[0].1.poll_unpin(context)).await;
-            let (moment, _) = self.looks.borrow_mut().pop_front().expect("it has just answered");
+            let (moment, _, asked_at) = self.looks.borrow_mut().pop_front().expect("it has just answered");
             assert!(
                 moment >= self.confirmed.get() || hooks::sabotaged("C12.early"),
                 "C12: no moment is confirmed before a read that was sent after it is answered"
             );
             match answer {
                 Ok(word) if word == self.id.stamp.to_le_bytes()[..] || hooks::sabotaged("S12.final") => {
+                    self.pool.0.waits.borrow_mut().note(latest_reading() - asked_at);
                     self.confirmed.set(if hooks::sabotaged("C12.early") {
                         self.pool.moment()
                     } else {

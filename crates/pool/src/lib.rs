@@ -35,6 +35,7 @@ mod seat_table;
 mod slowest;
 mod spelling;
 mod swap;
+mod waits;
 mod witness;
 
 pub use departure::{
@@ -57,6 +58,7 @@ pub use pool::{Lane, Pool};
 pub use records::{checksum, checksum_of, fresh_stamp};
 pub use seat_table::SEAT_BYTES;
 pub use swap::Swapped;
+pub use waits::Waits;
 
 /// Names a memory node for the life of the pool, whatever its address.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

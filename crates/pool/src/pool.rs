@@ -16,7 +16,7 @@ use crate::name::Naming;
 use crate::placement::Placement;
 use crate::records::{Entry, Stage};
 use crate::witness::Belief;
-use crate::{Layout, Level, MemberId, Members, OLDEST_LEVEL, PartitionId, PoolError};
+use crate::{Layout, Level, MemberId, Members, OLDEST_LEVEL, PartitionId, PoolError, Waits};
 
 /// The first members keep the board, the notes on all members, and the copies of the directory that
 /// running workers follow.
@@ -52,6 +52,7 @@ pub(crate) struct Shared {
     pub takes_any_format: Cell<bool>,
     pub traffic: Rc<Traffic>,
     pub lease_reads: Cell<u64>,
+    pub waits: RefCell<Waits>,
     /// Notified of what should be noted at once: a start that the notes do not know, or a revocation.
     pub urgent_news: Rc<Signal>,
     pub found_lagging: Signal,
@@ -82,6 +83,7 @@ impl Pool {
             takes_any_format: Cell::default(),
             traffic: Rc::default(),
             lease_reads: Cell::default(),
+            waits: RefCell::default(),
             urgent_news: Rc::default(),
             found_lagging: Signal::default(),
             repair_wanted_until: Cell::default(),
@@ -110,6 +112,11 @@ impl Pool {
     /// The verbs that this worker has sent to confirm its leases (C12).
     pub fn lease_reads(&self) -> u64 {
         self.0.lease_reads.get()
+    }
+
+    /// How long those have taken, since this was last called.
+    pub fn take_waits(&self) -> Waits {
+        self.0.waits.take()
     }
 
     /// The members known so far, in order. One that is added appears within about a second, or as soon as

@@ -25,7 +25,7 @@ pub use self::departure::{
     declare_lost, drain, insist_on_room_after_moves, insist_on_room_at, replace_empty_disks,
 };
 pub use self::exposure::{capacity_without_a_zone, exposed_bytes, zone_warning};
-pub(crate) use self::pace::Pace;
+pub(crate) use self::pace::{Pace, Service};
 pub use self::repair::{Progress, RepairError, cancel_repair, repair};
 pub use self::survey::{Wholeness, survey};
 use crate::Partition;
