@@ -40,3 +40,6 @@ Pairing all segment headers by generation would be exact, but reads millions in 
 
 **Owners' requests flapped between two numbers.** A new keeper's notice had an earlier request to read the copies, and workers took whichever they had read last. So they read everything again and again, and
 the repair never ended: 4 seeds of 400 in the drill `unattended-losses`. A command by hand could have met that too. Workers now take the greatest.
+
+**The planner doubled a slow command's work.** On narrow links a command takes seconds to ask for its reading. The planner took that for silence, and asked for another, so owners read everything twice and the command gave up.
+Now whoever comes second joins the first one's reading, and the planner waits three rounds.

@@ -15,6 +15,8 @@ use super::repair::carry_on;
 use super::{Wholeness, survey};
 
 const ROUND: Duration = Duration::from_secs(1);
+/// A command that runs does the asking, once it has looked at the pool.
+const QUIET_ROUNDS: u32 = 3;
 /// What may read much of the pool, and has failed or found nothing, gets this small a share of the time.
 const PAUSE_FACTOR: u32 = 10;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
@@ -37,17 +39,18 @@ async fn next_orders(pool: &Pool) -> Orders {
 }
 
 async fn finish_repairs(pool: &Pool) -> Infallible {
-    let mut need = Need::default();
+    let (mut need, mut quiet_rounds) = (Need::default(), 0);
     loop {
         let (orders, began) = (next_orders(pool).await, now());
+        let is_unattended = orders.open_repair().is_some() && !pool.is_repair_wanted();
+        quiet_rounds = if is_unattended { quiet_rounds + 1 } else { 0 };
         let Some(number) = orders.open_repair() else {
             if orders.repair_after().is_some() && need.has_arisen(pool).await {
                 _ = pool.order_repair().await;
             }
             continue;
         };
-        // While a command runs, it does the asking.
-        if pool.is_repair_wanted() || hooks::sabotaged("C20.dropped") {
+        if quiet_rounds < QUIET_ROUNDS || hooks::sabotaged("C20.dropped") {
             continue;
         }
         hooks::probe("repair: the planner went on with it");

@@ -31,37 +31,43 @@ pub(super) struct Goal<'a> {
 }
 
 impl Goal<'_> {
-    async fn new(pool: &Pool, number: u64) -> Goal<'_> {
+    /// For the repair that was ordered under this number. It joins any reading that began since, whoever asked for that:
+    /// a second request would have everything read again.
+    pub async fn of_order(pool: &Pool, number: u64) -> Goal<'_> {
         let goal = Goal {
             pool,
             request: Cell::new(number - 1),
-            with_invalid_headers: Cell::new(find_invalid_headers(pool).await.0),
+            with_invalid_headers: Cell::default(),
             least_shared: Cell::default(),
         };
-        goal.begin_reading(&survey(pool).await).await;
+        let joins_reading = async || {
+            let request = pool.last_reading_request().await;
+            goal.request.update(|own| own.max(request));
+            request >= number
+        };
+        if !joins_reading().await {
+            let (damaged, wholeness) = (find_invalid_headers(pool).await.0, survey(pool).await);
+            if !joins_reading().await {
+                goal.with_invalid_headers.set(damaged);
+                goal.choose_reading(&wholeness);
+            }
+        }
         goal
     }
 
-    /// For a repair that was ordered under this number. What has been read since then is not read again.
-    pub async fn of_order(pool: &Pool, number: u64) -> Goal<'_> {
-        match pool.last_reading_request().await {
-            request if request >= number => Goal {
-                pool,
-                request: request.into(),
-                with_invalid_headers: Cell::default(),
-                least_shared: Cell::default(),
-            },
-            _ => Goal::new(pool, number).await,
-        }
+    async fn begin_reading(&self, wholeness: &Wholeness) {
+        let last = self.pool.last_reading_request().await;
+        self.request.update(|own| own.max(last));
+        self.choose_reading(wholeness);
     }
 
     /// A root has room for only part of the number, so it is one that no root seems to have done already.
-    async fn begin_reading(&self, wholeness: &Wholeness) {
+    fn choose_reading(&self, wholeness: &Wholeness) {
         let is_new = |&number: &u64| {
             Reading::of(number) != Reading::default()
                 && !wholeness.readings.contains_key(&Reading::of(number))
         };
-        let last = self.pool.last_reading_request().await.max(self.request.get());
+        let last = self.request.get();
         self.request.set((last + 1..).take(Reading::KINDS).find(is_new).unwrap_or(last + 1));
     }
 

@@ -193,7 +193,7 @@ pub async fn unattended_losses(cluster: &Rc<Cluster>) -> Outcome {
 
     let (misled, missed) = (Puppet::planner(cluster).await?, dice.pick(&pool.seats(0)));
     misled.cut_from(&[missed.0.into()]);
-    sleep(5 * STANDING).await;
+    sleep(8 * STANDING).await;
     if pool.is_lost(missed) {
         return Err("a member was declared lost, though only the planner missed it".into());
     }
