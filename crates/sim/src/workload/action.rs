@@ -197,6 +197,17 @@ impl Workload {
                 let meaning = Meaning::Put(vec![(cell, Step::Put(token, Some(deadline)))]);
                 group.on_cell(["SET"; 2], cell, value, meaning).with(&["PXAT", &deadline.to_string()])
             }
+            (7..=9, Family::Fields) => {
+                let deadline = self.world.wall_ms() + dice.magnitude(4..=3000);
+                let mut command = group.on_cell(
+                    ["HSETEX"; 2],
+                    cell,
+                    value,
+                    Meaning::Put(vec![(cell, Step::Put(token, Some(deadline)))]),
+                );
+                command.words.splice(2..2, ["PXAT", &deadline.to_string(), "FIELDS", "1"].map(Vec::from));
+                command
+            }
             _ => return self.write(index, cell),
         };
         self.action(index, command)
