@@ -98,6 +98,29 @@ A value of 200 bytes cost 1,441 a change inside the tree, and 375 in a page of i
 - **Running a command again after each miss** is quadratic for one that meets its pages one by one, such as an intersection. Long commands already had stacks of their own, so they wait there.
 - **Only the form of a part can be checked on loading.** Random commands on collections that broke their type's rules gave thousands of replies shorter than they had announced, and one overflow. Counts are now compared on opening, and a cursor that promised a count gives it or an error.
 
+## In a real cluster
+
+One compute node and three memory nodes, debug profile, with files in memory and one client. Bytes are for each copy, and include checkpoints and cleaning. A plain `SET` of 16 bytes is there for scale.
+
+| Change | Written | Sent |
+|---|---|---|
+| `SET` | 89 | 181 |
+| `GEOADD` among 1,000 | 550 | 653 |
+| among 30,000 | 682 | 789 |
+| among 30,000, names of 36 bytes | 1,097 | 1,213 |
+| among a million | 1,233 | 1,341 |
+| `LPUSH` of 100 bytes | 733 | 833 |
+| `XADD` of 100 bytes | 854 | 969 |
+
+So names as long as a UUID miss the aim by a fifth: a move writes the name three times on each of four levels.
+After a restart, five lookups among a million took 0.3 to 4.8 ms, and `DEL` took 1.6 ms.
+
+## A full pool
+
+Removing a tenth of 200,000 members, all over a set, made it a tenth *larger*: every removal was waiting in a buffer. In a pool that one set had filled, that used up the reserve after about 5,000 of 285,000 members.
+T9 keeps the growth under 1%. But each removal then makes a whole leaf garbage, thinly spread, and the cleaner passes over segments that are over 93% live. In 2 of about 20 runs the removals still came to a stop (`experiments/scattered-removals.patch`).
+The cure is probably in the partition: such writes should leave part of the reserve to plain deletes, and the cleaner should take thin garbage when they wait.
+
 ## Backups
 
 A snapshot gives heads and pages in hash order. The tool puts them together, verifies them, and saves entries, not pages. Saving pages would be quicker, but would tie every backup to this tree, and make `restore` trust a client's links and page numbers.

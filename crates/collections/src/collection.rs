@@ -4,7 +4,7 @@ use std::collections::btree_map;
 use std::ops::Range;
 
 use crate::block::{Entry, Key};
-use crate::changes::{Change, Changes, OwnedKey, borrowed, entry_of, owned};
+use crate::changes::{Change, Changes, borrowed, entry_of, owned};
 use crate::head::{Counts, Head};
 use crate::pages::{Misses, gather};
 use crate::tree::Tree;
@@ -19,8 +19,8 @@ pub struct Collection<'a> {
     pub(crate) counts: Counts,
     meta: Option<KeyBuffer>,
     pub(crate) changes: Changes,
-    /// Also if its changes cancelled out.
-    has_written: bool,
+    has_removed: bool,
+    has_put: bool,
 }
 
 /// A key's state before a change.
@@ -56,7 +56,8 @@ impl<'a> Collection<'a> {
             counts: head.counts,
             meta: None,
             changes: Changes::new(),
-            has_written: false,
+            has_removed: false,
+            has_put: false,
         }
     }
 
@@ -82,7 +83,11 @@ impl<'a> Collection<'a> {
     }
 
     pub fn is_changed(&self) -> bool {
-        self.has_written || self.meta() != self.head.meta
+        self.has_removed || self.has_put || self.meta() != self.head.meta
+    }
+
+    pub(crate) fn only_removes(&self) -> bool {
+        self.has_removed && !self.has_put
     }
 
     #[inline]
@@ -185,25 +190,49 @@ impl<'a> Collection<'a> {
         self.change(Key { map, bytes: key }, Before { is_present: true, page: None }, None)
     }
 
-    /// Returns how many there were.
+    /// Returns how many there were. If they are nearly all, it takes time only for the others.
     pub fn remove_ranks(&mut self, map: Map, ranks: Range<u64>) -> Result<u64> {
-        let doomed = Self::doomed(self.ranks(map, ranks, Direction::Up)?)?;
-        self.remove_all(&doomed)
+        let count = ranks.end.min(self.len(map)).saturating_sub(ranks.start);
+        if self.is_quicker_to_rebuild(self.entries() - count) {
+            let kept_in = |other| {
+                if other == map { [0..ranks.start, ranks.end..u64::MAX] } else { [0..u64::MAX, 0..0] }
+            };
+            let mut kept = Vec::new();
+            for (map, ranks) in (0..MAPS as Map).flat_map(|map| kept_in(map).map(|ranks| (map, ranks))) {
+                for pair in self.ranks(map, ranks, Direction::Up)? {
+                    kept.push((map, KeyBuffer::from_slice(pair?.0), KeyBuffer::from_slice(pair?.1)));
+                }
+            }
+            return self.keep_only(kept).map(|()| count);
+        }
+        let entries = self.ranks(map, ranks, Direction::Up)?.entries();
+        let doomed = entries.map(|entry| Ok((owned(entry?.key), Before::of(Some(entry?))?)));
+        for (key, before) in doomed.collect::<Result<Vec<_>>>()? {
+            self.change(borrowed(&key), before, None)?;
+        }
+        Ok(count)
     }
 
     /// The bounds are those of [`Self::range`]. Returns how many there were.
     pub fn remove_range(&mut self, map: Map, start: &[u8], end: Option<&[u8]>) -> Result<u64> {
-        let doomed = Self::doomed(self.range(map, start, end, Direction::Up)?.limit(u64::MAX))?;
-        self.remove_all(&doomed)
+        let end = end.map_or(Ok(self.len(map)), |end| self.rank(map, end))?;
+        self.remove_ranks(map, self.rank(map, start)?..end)
     }
 
-    fn doomed(cursor: Cursor<'_>) -> Result<Vec<(OwnedKey, Before)>> {
-        cursor.entries().map(|entry| Ok((owned(entry?.key), Before::of(Some(entry?))?))).collect()
+    /// Whether to [keep only](Self::keep_only) this many entries, rather than remove the others one by one.
+    pub fn is_quicker_to_rebuild(&self, kept: u64) -> bool {
+        // They are stored twice until the old pages have been reaped.
+        let removed_for_each = if self.pages.shape().is_short_of_room { 100 } else { 4 };
+        self.head.paging.is_some() && self.entries() > kept.saturating_mul(removed_for_each + 1)
     }
 
-    fn remove_all(&mut self, doomed: &[(OwnedKey, Before)]) -> Result<u64> {
-        doomed.iter().try_for_each(|(key, before)| self.change(borrowed(key), *before, None))?;
-        Ok(doomed.len() as u64)
+    /// Removes all but these entries, which it has, and leaves all its pages to be reaped (T7).
+    pub fn keep_only(&mut self, entries: Vec<(Map, KeyBuffer, KeyBuffer)>) -> Result<()> {
+        let mut rebuilt = Collection::new(self.pages);
+        rebuilt.set_meta(self.meta());
+        entries.into_iter().try_for_each(|(map, key, value)| rebuilt.put_new(map, &key, &value))?;
+        *self = Collection { has_removed: true, has_put: self.has_put, ..rebuilt };
+        Ok(())
     }
 
     fn change(&mut self, key: Key<'_>, before: Before, value: Option<&[u8]>) -> Result<()> {
@@ -211,7 +240,8 @@ impl<'a> Collection<'a> {
         let count = &mut self.counts[usize::from(key.map)];
         let added = i32::from(value.is_some()) - i32::from(before.is_present);
         *count = count.checked_add_signed(added).ok_or(Error::Damaged)?;
-        self.has_written = true;
+        self.has_put |= value.is_some();
+        self.has_removed |= value.is_none();
         let value = value.map(KeyBuffer::from_slice);
         match self.changes.entry(owned(key)) {
             btree_map::Entry::Vacant(place) => {

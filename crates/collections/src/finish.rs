@@ -68,9 +68,7 @@ impl Collection<'_> {
         if update.head.len() > limit {
             return Err(Error::TooLarge { what: "the collection", limit });
         }
-        let only_removes =
-            !self.changes.is_empty() && self.changes.values().all(|change| change.value.is_none());
-        Ok(Update { only_removes, ..update })
+        Ok(Update { only_removes: self.only_removes(), ..update })
     }
 
     /// A copy of the collection with this head, which shares no page with it.
@@ -101,7 +99,7 @@ impl Collection<'_> {
     }
 
     fn shape(&self) -> Shape {
-        self.pages.shape().for_entries(total(&self.counts))
+        self.pages.shape().for_change(total(&self.counts), self.only_removes())
     }
 
     /// Leaves the pages, if there are any, as they are.

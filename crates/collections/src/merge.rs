@@ -75,7 +75,7 @@ impl<'a> Merger<'a, '_> {
     pub fn apply(&mut self, root: Option<Root>, changes: &[Entry<'a>]) -> Result<Merged<'a>> {
         let (mut node, mut height) = match root {
             None => (Node::Leaf(changes.to_vec()), 0),
-            Some(mut root) if self.urge(&root.link, changes)? == Urge::None => {
+            Some(mut root) if self.urge(&root.link, root.height, changes)? == Urge::None => {
                 self.buffer(&mut root.link, changes)?;
                 return Ok(Merged::Tree(Some(root)));
             }
@@ -102,16 +102,21 @@ impl<'a> Merger<'a, '_> {
             && entries.iter().all(|entry| entry.page() == Ok(None))
     }
 
-    fn urge(&self, link: &Link, changes: &[Entry<'_>]) -> Result<Urge> {
+    fn urge(&self, link: &Link, height: u8, changes: &[Entry<'_>]) -> Result<Urge> {
         let (count, bytes) = (count_after(link, changes)?, link.buffered_bytes as usize + bytes_of(changes));
         let most_bytes = self.shape.most_buffer_bytes.min(self.writer.tree.pages.max_record_bytes() / 2);
         // A removal is short, but keeps the room of a whole entry from being freed.
         let dead_bytes = link.merged_count.saturating_sub(count) as usize * link.entry_bytes as usize;
+        let capacity = if height == 0 {
+            self.shape.leaf_buffer_bytes
+        } else {
+            self.shape.branch_buffer_bytes(self.shape.fanout)
+        };
         Ok(if count == 0 || bytes > most_bytes {
             Urge::Now
         } else if count <= link.merged_count / 2 {
             Urge::Wasteful
-        } else if bytes.max(dead_bytes) > link.capacity_bytes as usize {
+        } else if bytes.max(dead_bytes) > capacity.min(link.capacity_bytes as usize) {
             Urge::Due(bytes.max(dead_bytes))
         } else {
             Urge::None
@@ -162,7 +167,7 @@ impl<'a> Merger<'a, '_> {
             let first = if index == 0 { 0 } else { changes.partition_point(|change| change.key < entry.key) };
             let share = changes.split_off(first..).expect("it is within them");
             let link = Link::decode(entry.value)?;
-            shares.push((self.urge(&link, share)?, Child { start: entry.key, link }, share));
+            shares.push((self.urge(&link, height, share)?, Child { start: entry.key, link }, share));
         }
         shares.reverse();
         let reached = shares.iter().filter(|(_, _, share)| !share.is_empty()).count();
@@ -252,8 +257,7 @@ impl<'a> Merger<'a, '_> {
                     let start = if piece.start == 0 { start } else { children[piece.start].start };
                     let piece = &children[piece];
                     let count = piece.iter().try_fold(0_u32, |sum, child| sum.checked_add(child.link.count));
-                    let capacity = reached.min(piece.len()) * shape.child_buffer_bytes;
-                    let capacity = capacity.max(shape.least_branch_buffer_bytes);
+                    let capacity = shape.branch_buffer_bytes(reached.min(piece.len()));
                     let count = count.ok_or(Error::Damaged)?;
                     let bytes = piece
                         .iter()

@@ -24,6 +24,8 @@ pub struct Shape {
     pub most_buffer_bytes: usize,
     /// With more entries than this, a change may write more so that there are fewer pages.
     pub many_entries: usize,
+    /// T9: a change that only removes is then buffered as little as it can be.
+    pub is_short_of_room: bool,
 }
 
 impl Shape {
@@ -41,7 +43,10 @@ impl Shape {
         least_branch_buffer_bytes: 2 << 10,
         most_buffer_bytes: 64 << 10,
         many_entries: 128 << 10,
+        is_short_of_room: false,
     };
+
+    pub const SHORT_OF_ROOM: Shape = Shape { is_short_of_room: true, ..Shape::STANDARD };
 
     /// For tests: a few dozen members make a tree of several levels.
     pub const TINY: Shape = Shape {
@@ -57,15 +62,25 @@ impl Shape {
         least_branch_buffer_bytes: 64,
         most_buffer_bytes: 512,
         many_entries: 256,
+        is_short_of_room: false,
     };
 
+    /// For one change of a collection that then has this many entries.
     #[inline]
-    pub(crate) fn for_entries(&self, entries: u64) -> Shape {
+    pub(crate) fn for_change(&self, entries: u64, only_removes: bool) -> Shape {
         let factor = if entries > self.many_entries as u64 { 4 } else { 1 };
+        let buffers = usize::from(!(self.is_short_of_room && only_removes));
         Shape {
             run_bytes: self.run_bytes * factor,
             short_value_bytes: self.short_value_bytes * factor,
+            leaf_buffer_bytes: self.leaf_buffer_bytes * buffers,
+            child_buffer_bytes: self.child_buffer_bytes * buffers,
             ..*self
         }
+    }
+
+    /// The capacity of a branch whose last merge reached this many children.
+    pub(crate) fn branch_buffer_bytes(&self, reached: usize) -> usize {
+        self.least_branch_buffer_bytes.max(reached * self.child_buffer_bytes)
     }
 }

@@ -1,7 +1,7 @@
 //! The store's keys and pages, as commands see them.
 
 use bytes::{Bytes, BytesMut};
-use tenure_collections::{Error, PageId, Pages, Update};
+use tenure_collections::{Error, PageId, Pages, Shape, Update};
 use tenure_commands::{Entry, Keyspace};
 use tenure_store::Keys;
 
@@ -90,5 +90,9 @@ impl Pages for StoreKeys<'_, '_> {
 
     fn new_collection(&self) -> Option<u64> {
         Some(self.keys.new_collection())
+    }
+
+    fn shape(&self) -> &Shape {
+        if self.keys.is_short_of_room() { &Shape::SHORT_OF_ROOM } else { &Shape::STANDARD }
     }
 }

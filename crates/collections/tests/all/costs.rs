@@ -82,3 +82,30 @@ fn room_and_page_numbers_are_given_back() {
     }
     assert!(bounds[2] < bounds[0] * 5 / 4, "{bounds:?}");
 }
+
+#[test]
+fn removals_need_little_room_where_it_is_short() {
+    let key = |number: u32| scattered(format!("{number:0>36}").as_bytes());
+    let mut stored = Stored::new(Shape::SHORT_OF_ROOM);
+    stored.run(|collection| (0..200_000).try_for_each(|number| collection.put_new(0, &key(number), b"")));
+    let bytes = |stored: &Stored| stored.pages.stored.values().map(|(page, _)| page.len()).sum::<usize>();
+    let (before, mut most, mut most_written) = (bytes(&stored), 0, 0);
+    for number in 0..20_000 {
+        assert!(stored.run(|collection| collection.remove(0, &key(number))));
+        most_written = most_written.max(stored.cost.written_bytes);
+        most = most.max(if number % 50 == 0 { bytes(&stored) } else { 0 });
+    }
+    let after = bytes(&stored);
+    assert!(most < before + before / 100 && after < before / 100 * 92, "{before}, {most}, {after}");
+    assert!(most_written < 300_000, "{most_written}");
+}
+
+#[test]
+fn removing_nearly_all_reads_only_the_rest() {
+    let mut stored = filled(&mut Workload::new(Kind::Appends, 100_000, 100));
+    stored.pages.evict(|_| true);
+    assert_eq!(stored.run(|collection| collection.remove_ranks(0, 50..99_950)), 99_900);
+    assert!(stored.cost.loaded_pages < 40 && stored.cost.written_bytes < 20_000, "{:?}", stored.cost);
+    assert_eq!(stored.run(|collection| Ok(collection.iter(0)?.count())), 100);
+    stored.verify();
+}

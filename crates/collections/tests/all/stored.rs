@@ -50,7 +50,9 @@ impl Stored {
                 lengths.chain([update.head.len()]).map(|bytes| bytes + FRAMING_BYTES).sum();
             let old = extent_of(&std::mem::replace(&mut self.head, update.head));
             self.pages.store(update.pages);
-            if let Some(old) = old.filter(|_| extent_of(&self.head).is_none()) {
+            if let Some(old) =
+                old.filter(|old| extent_of(&self.head).is_none_or(|new| new.collection != old.collection))
+            {
                 self.pages.stored.retain(|id, _| id.collection != old.collection || id.number >= old.bound);
             }
         }

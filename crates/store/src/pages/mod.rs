@@ -56,6 +56,7 @@ impl<'a> From<Option<&'a Bytes>> for Page<'a> {
 pub(crate) trait FindPage {
     /// `None` if it must be loaded.
     fn find(&self, key: Key) -> Option<Page<'_>>;
+    fn is_short_of_room(&self) -> bool;
 }
 
 /// Where one execution, or one slice of it, finds pages.
@@ -68,6 +69,11 @@ pub(crate) struct Shelf<'a, O> {
 }
 
 impl<O: Operation> FindPage for Shelf<'_, O> {
+    fn is_short_of_room(&self) -> bool {
+        let site = &self.ownership.shared.site;
+        site.is_full() || site.is_tight()
+    }
+
     fn find(&self, key: Key) -> Option<Page<'_>> {
         let shared = &*self.ownership.shared;
         let hash = shared.site.hash_in(&key, true);
@@ -164,6 +170,11 @@ impl Keys<'_> {
     pub fn put_page(&mut self, id: PageId, bytes: Option<Bytes>) {
         self.meter.put_bytes += bytes.as_ref().map_or(0, Bytes::len);
         self.meter.put_bytes -= self.pages.written.insert(id, bytes).flatten().map_or(0, |old| old.len());
+    }
+
+    /// Whether the pool is full, or nearly so.
+    pub fn is_short_of_room(&self) -> bool {
+        self.shelf.is_short_of_room()
     }
 
     /// An id for a collection that is to get pages.
