@@ -36,6 +36,11 @@ Pairing all segment headers by generation would be exact, but reads millions in 
 
 `can_lose_a_zone` wants live data within 75% of the room for two copies without a zone. With three equal zones that is a pool of four times the data, the least that was seen to take writes through an outage.
 
+## Measured
+
+Nine memory nodes in three zones held 100,000 keys of 1 KB, under 4,000 requests a second and `--after 3s`. One node of each zone was killed for good, 22 s apart. Each time `status` showed 45 to 49 MB exposed,
+and everything had two copies about 5 s after the declaration. No request failed, none of 318,401 answers was wrong, and the longest wait was 78 ms. That is one run, on a busy machine.
+
 ## What failed
 
 **Owners' requests flapped between two numbers.** A new keeper's notice had an earlier request to read the copies, and workers took whichever they had read last. So they read everything again and again, and
