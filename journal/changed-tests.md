@@ -118,3 +118,6 @@ Somebody who wrote no product code compared these with their forms at that commi
 | `crowded`, idle owners | As strict, and nearer to its name: a node that never owned the written keys must move values, where any two had to. |
 | `unattended`, a cancelled drain | Stricter: its command must fail. |
 | The collections' cost of a search | **Looser** than in its first form: two more round trips. It now takes the worse of two ways to wait, and is no fault test. |
+| `costly`, the limit on a hash, and a transaction that takes too long | **Changed, with the limits:** each field has the limit that a whole hash had, and a name is at most 1 MiB. |
+| `conformance`, the nearest few | It counts pages, not pauses, and wants a fifth of a full search, where it wanted a tenth. No fault test. |
+| The audit's `collections` | Its first form filled its own pool after 80 s, in a run of three rounds on a busy machine. Every violation was an `OOM`. Its groups now last five times as long, with the same requests and faults. |

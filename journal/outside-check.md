@@ -642,7 +642,11 @@ A model that wrote no product code checked each piece as it was merged, on debug
 | One boot for each seat | `986cb0e` | The simulator | 600 seeds, 2,169,166 operations | Two failed, in `unreachable`, which was mended in `f2f56d0` |
 | The same; pools' names; accepted losses | `fbac31b` | `storm`, `suspensions`, `sweeps`, `losses` twice, `wholeness` | 207,234 requests through 142 events; 235,432 answers; 12 accepted losses; 15 rollbacks | Held |
 | Pages | `bbc35fe` | Random commands beside Valkey, with a cache of 64 KiB, some in transactions and scripts | 28,408 commands | The same, but for the greatest possible stream id |
-| The same | `bbc35fe` | A backup and three restores of 21 collections, killing nodes and the tool; nine ways to delete, each beside kills; a full pool; a million members | 58 MB; 45 collections; 20 commands; 16 commands | Nothing was lost or left. Trimming or copying most of a million members exceeds a request's budget |
+| The same | `bbc35fe` | A backup and three restores of 21 collections, killing nodes and the tool; nine ways to delete, each beside kills; a full pool; a million members | 58 MB; 45 collections; 20 commands; 16 commands | Nothing was lost or left. Trimming or copying most of a million members exceeded a request's budget. Trimming no longer does |
+| The same; a connection's states | `bbc35fe` | The audit with collections, 4 runs; `storm`, 2 seeds; `forwarding` | 932,279 answers; 839,266 requests through 117 events; 88,750 reads | Held, but that one audit [filled its pool](changed-tests.md#changes-since-9493c1a) |
+| Pools' names | `bbc35fe` | Renamings beside a dead member, a rollback and a rival; nine commands with a wrong name | Once each | A member that was rolled back to before a renaming kept the old name after `repair` |
+| Imports of collections | `bbc35fe` | `import --follow` of 22 keys, of up to 200,000 members, under writes and kills | Every member and consumer group | The same, but for three keys over the limits, which it named |
+| Hashes and fields' deadlines | `1068d11` | Random commands beside Valkey; readers of expiring fields beside writers, through 10 faults; large hashes of `9493c1a`, migrated and restored | 44,920 commands; 44,772 pipelines; 4 hashes | Held. An old hash with a name of over 1 MiB can be read, and takes no new field |
 
 ### Collections in the audit
 
