@@ -84,3 +84,19 @@ Only a delay of about 250 µs before every frame would fill them, and a lone cli
 
 - That pooled requests made needless system calls. There are two a request. Up to 30% of a worker's time goes to waking the client's sleeping thread.
 - That cache misses were the cost, since some single instructions hold 1 to 2% of the samples. Together those are 15%.
+
+## A common tick, switched by the rate of verbs
+
+[`experiments/tick-by-verb-rate.patch`](../experiments/tick-by-verb-rate.patch) sends all of a worker's frames on a tick of 250 µs while it has had 12 verbs a tick over the last 10 ms. It was not kept.
+
+One compute thread, three memory nodes, pooled clients and debug builds. Three alternating runs, on a machine so busy that the third pair shows little:
+
+| Clients | Frames a request, without | With | Thousand requests a second, without | With |
+|---|---|---|---|---|
+| 35,000 a second | 0.81, 1.01, 0.40 | 0.38, 0.40, 0.45 | 35 | 35 |
+| 50 that await replies | 0.13, 0.13, 0.12 | 0.11, 0.09, 0.10 | 77, 108, 56 | 52, 77, 62 |
+| 8 | 0.71, 0.74, 0.59 | 0.48, 0.51, 0.46 | 57, 67, 29 | 24, 38, 28 |
+| 1 | 1.17, 1.27, 0.86 | 0.69, 0.87, 0.83 | 22, 28, 12 | 8, 12, 11 |
+
+It halves the frames of an open load, and costs clients that await their replies a third to two thirds of their rate. The wrong guess was that one client could not reach the threshold: on loopback it probably does, at over two verbs a
+request, and then the tick comes and goes. A rate cannot tell many slow clients from a few fast ones. The next thing to try is to send at once when every connection that was lately active is waiting, since no further verb can come.
