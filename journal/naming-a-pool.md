@@ -35,3 +35,4 @@ Requiring `--copies 1` on nodes of such pools would have done for both, but woul
 Two unnamed pools with one secret and the very same addresses. Two snapshots of an unnamed pool from before its migration still second each other, which is K6. On loopback nothing is checked unless a name is given.
 
 A node that meets the wrong pool exits, and does not wait. After a renaming, one that first reaches only an old snapshot does so too, and its supervisor starts it again.
+The first version left such a disk its old name for good, which an outside check found. `repair` now gives every member the present name and level. Of two renamings at once the greater wins, and both may report success.

@@ -46,7 +46,7 @@ The model, given a fourth seat that starts on a copy of the first, lost a write 
 | A random ticket for each admission | It needs no marking, but a primed seat's root does not name that seat, so it would need a field of its own. |
 
 An untrusted seat now takes each new root and stays untrusted, or three that restarted together could not tell each other. A seat that is moving has no place in its own root: the move's root admits its boot,
-and its forerunner's boot is judged by the primed root. The model has no moves, so that part is argued and simulated only.
+and its forerunner's boot is judged by the primed root. The model has no moves, so the drill `twin-in-a-move` tries that at random. It passed 1,417 seeds, of which 587 moved a seat, and failed 29 of 300 without C15.
 
 In the model, C15 also makes a takeover's second look needless: the later seat names the new boot. The look stays, since the model has no moves and no losses.
 

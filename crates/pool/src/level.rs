@@ -75,7 +75,8 @@ impl Pool {
         Ok(changes.contains(&true))
     }
 
-    async fn revise_superblock(&self, member: MemberId) -> Result<bool, PoolError> {
+    /// Gives the member the level and name that this worker knows of. True if it lacked either.
+    pub async fn revise_superblock(&self, member: MemberId) -> Result<bool, PoolError> {
         let mut has_changed = false;
         loop {
             let record = self.read(member, Lane::Request, 0, SUPERBLOCK_BYTES).await?;

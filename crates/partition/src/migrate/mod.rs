@@ -76,7 +76,12 @@ pub async fn migrate_laggard(pool: &Pool, member: MemberId, accepts_loss: bool) 
     if Migration::lift_laggard(pool, member).await? {
         return Ok(true);
     }
-    let Some(migration) = Migration::of_laggard(pool, member).await? else { return Ok(false) };
+    let Some(migration) = Migration::of_laggard(pool, member).await? else {
+        // One from before a renaming or a raise is in use, but would mislead a process that reached no other.
+        // A member that is out of service is the caller's to deal with.
+        pool.revise_superblock(member).await.ok();
+        return Ok(false);
+    };
     if !accepts_loss && survey(pool).await.other_losses.contains_key(&member) {
         return Err(AdminError::Invalid(format!(
             "the disk of memory node {member} is from before the migration, and may lack data that has no other copy. \

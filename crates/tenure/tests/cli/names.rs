@@ -60,12 +60,17 @@ impl Site {
         self.fleet.address(Memory(number)).unwrap()
     }
 
-    /// Gives a pool of one member two more. Its founder's disk is copied first.
-    fn grow(&mut self) {
-        [Compute(0), Memory(0)].into_iter().for_each(|node| self.fleet.kill(node).unwrap());
+    fn copy_first_disk(&mut self) {
+        self.fleet.kill(Memory(0)).unwrap();
         let (disk, snapshot) = (self.fleet.data_directory(Memory(0)), self.directory.path().join("snapshot"));
         assert!(Command::new("cp").arg("-r").args([disk, snapshot]).status().unwrap().success());
         self.fleet.restart(Memory(0)).unwrap();
+    }
+
+    /// Gives a pool of one member two more. Its founder's disk is copied first.
+    fn grow(&mut self) {
+        self.fleet.kill(Compute(0)).unwrap();
+        self.copy_first_disk();
         for _ in 0..2 {
             let added = self.fleet.add_memory().and_then(|node| self.fleet.address(node)).unwrap();
             self.fleet.wait_until_ready().unwrap();
@@ -155,4 +160,16 @@ fn a_disk_from_when_an_unnamed_pool_had_one_member_is_not_served() {
     let node = Tenure::start(&site.exposed(&two));
     node.expect("a second memory node");
     assert!(!node.output().contains("serving"));
+}
+
+#[test]
+fn a_repair_gives_the_name_to_a_disk_from_before_a_renaming() {
+    let mut site = Site::start(3, Some("trips"));
+    site.copy_first_disk();
+    succeeds(&site.line("migrate --rename rides"));
+    site.go_back();
+    (1..3).for_each(|node| site.fleet.restart(Memory(node)).unwrap());
+    site.fleet.wait_until_ready().unwrap();
+    succeeds(&site.line("repair"));
+    site.serves(&format!("--pool {} --pool-name rides", site.memory(0)));
 }

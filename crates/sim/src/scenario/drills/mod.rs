@@ -62,6 +62,8 @@ pub enum Drill {
     DisjointQuorums,
     /// A drill: an owner goes back from a memory node's twin to the original, and only one seat hears of it
     ReturnToTheOriginal,
+    /// A drill: a memory node runs twice while a seat moves, and owners on either side are cut off at random
+    TwinInAMove,
     /// A drill: an owner wakes to seats of a level that it cannot read
     NewerSeats,
     /// A drill: one memory node stays down, while the others restart in turn
@@ -176,7 +178,7 @@ impl Drill {
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
             NewerSeats => None,
-            DisjointQuorums | ReturnToTheOriginal => Some(2),
+            DisjointQuorums | ReturnToTheOriginal | TwinInAMove => Some(2),
             LaggingCheck | StoppedInADrain => Some(2),
             LargeIndex | SharedNames | Repeats | Pages | Merges => None,
             StaleDeclaration | UnpublishedDeclaration => Some(2),
@@ -198,6 +200,7 @@ impl Drill {
             Drill::StaleDeclaration | Drill::UnpublishedDeclaration => 4,
             Drill::LossInAMove | Drill::SplitInAMove | Drill::RivalDeclarations | Drill::UnheardDrain => 4,
             Drill::WrongClock | Drill::StoppedClock => setup.members.max(2),
+            Drill::TwinInAMove => 4,
             Drill::FewClocks => 2,
             Drill::ShortLog
             | Drill::UnseenRollback
@@ -238,6 +241,7 @@ impl Drill {
             Drill::ForgottenHeir => told(seats::forgotten_heir(cluster).await),
             Drill::DisjointQuorums => told(twins::disjoint_quorums(cluster).await),
             Drill::ReturnToTheOriginal => told(twins::return_to_the_original(cluster).await),
+            Drill::TwinInAMove => told(twins::twin_in_a_move(cluster).await),
             Drill::NewerSeats => told(levels::wake_to_newer_seats(cluster).await),
             Drill::RestartBesideTheDead => told(suspensions::restart_beside_the_dead(cluster).await),
             Drill::MissedByOne => told(suspensions::missed_by_one(cluster).await),
