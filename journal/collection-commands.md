@@ -40,7 +40,10 @@ that make a cut-over copy all keys would have made every such cut-over long, so 
 | `SORT` refuses an empty element, though an empty bound of scores is zero. Neither takes a leading space | Changed to match |
 | `LSET` succeeds with an index near −2^63 | Not copied |
 | In a large sorted set, a negative `LIMIT` offset can return members, and `ZSCAN` prints `1.5e-09` | Not copied: a small one does neither |
+| `BITFIELD … OVERFLOW SAT SET i16` of −2^63 stores the greatest number | Not copied. It took 140,000 commands to show |
 | Valkey keeps `-0` as a score | Not copied. Keys must sort as numbers do, and `-0` equals `0` |
 | `PFCOUNT` stores its answer in the value | Not copied, since that would make it a write. The registers' bytes agree |
+
+Apart from those, 1.1 million commands of each of nine families agreed, on collections with tiny pages that went missing at random.
 
 The comparison of lists first took 38 s, and I blamed the large lists. It was `BLPOP` with a time-out of 1 ms, which Valkey serves on a timer of 100 ms. With a faster timer it takes 3 s.

@@ -21,6 +21,8 @@ By S11, nothing is reported expired until its deletion is in the log. Otherwise 
 | Delete all expired fields when one is met | After an outage of a feed, a million may be due. That would exceed the budget every time, and the key could never be read again |
 | **Store a horizon: the time up to which fields are gone** | Chosen. One small write ends any number of fields, and 256 entries are removed with it, and with each later change of the set of fields |
 
+With that write left out on purpose, the simulator found a field that came back in eight of the first 202 seeds of its recipe for moves.
+
 The store runs a read again, behind the pending writes, if it turns out to change its key.
 
 Keys must go even if nobody reads them, and `EXISTS` must agree with `HLEN`. When every field has a deadline, the record takes the last one, and the store's ordinary expiry does the rest. A kind of its own tells `TTL` to answer −1.

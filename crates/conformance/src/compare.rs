@@ -86,24 +86,31 @@ fn shortened(text: String) -> String {
     text.chars().take(SHOWN_LETTERS).collect()
 }
 
-/// A polygon cannot cross the meridian of 180°. A range of names means nothing among different scores, and what a large set in Valkey makes of it is chance.
+/// Whether Valkey's answer is an accident, or differs as the manual says.
 fn is_unspecified(command: &[String], valkey: &mut impl Server, is_in_transaction: bool) -> bool {
+    let has = |wanted: &str| command.iter().any(|word| word.eq_ignore_ascii_case(wanted));
     let has_degrees =
         |sign: f64| command.iter().any(|word| word.parse().is_ok_and(|degrees: f64| degrees * sign > 100.0));
-    if command.iter().any(|word| word == "BYPOLYGON") && has_degrees(1.0) && has_degrees(-1.0) {
+    // A polygon cannot cross the meridian of 180°.
+    if has("BYPOLYGON") && has_degrees(1.0) && has_degrees(-1.0) {
+        return true;
+    }
+    // Valkey saturates the least integer upwards.
+    if has("SAT") && has(&i64::MIN.to_string()) {
         return true;
     }
     // Its error leaves no new consumer behind.
-    if command[0].eq_ignore_ascii_case("XREADGROUP") && command.iter().any(|word| word == "BLOCK") {
+    if has("XREADGROUP") && has("BLOCK") {
         return !is_in_transaction;
     }
-    let is_by_name = command[0].to_uppercase().contains("LEX") || command.iter().any(|word| word == "BYLEX");
+    // A range of names means nothing among different scores. Only what a small set makes of a whole one is copied.
+    let is_by_name = command[0].to_uppercase().contains("LEX") || has("BYLEX");
     let Some(key) = command.get(1).filter(|_| is_by_name) else { return false };
     let mut end = |rank| valkey.ask(&["ZRANGE", key, rank, rank, "WITHSCORES"]).value;
     let score = |end: Value| leaves(&end).last().map(|&score| score.clone());
     is_in_transaction
         || score(end("0")) != score(end("-1"))
-            && valkey.ask(&["OBJECT", "ENCODING", key]).value.as_text() != Some("listpack")
+            && (has("LIMIT") || valkey.ask(&["OBJECT", "ENCODING", key]).value.as_text() != Some("listpack"))
 }
 
 fn would_wait(ours: &Value, theirs: &Value) -> bool {

@@ -3,7 +3,7 @@
 use tenure_conformance::{Family, Model, Script, Server, Valkey, compare};
 use tenure_resp::{Protocol, Value};
 
-/// `ROUNDS=31` makes it a million commands of each family.
+/// `ROUNDS=35` makes it a million commands of each family.
 fn compare_family(family: Family) {
     let valkey = Valkey::start(&["--databases", "1"]);
     let rounds = std::env::var("ROUNDS").map_or(1, |rounds| rounds.parse().unwrap());
