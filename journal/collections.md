@@ -96,6 +96,7 @@ A value of 200 bytes cost 1,441 a change inside the tree, and 375 in a page of i
 - **Removals gave no room back.** With 99% of 20,000 members removed, half the bytes were still stored. A removal is a dozen bytes, so all of them fitted in the branches' buffers. Now a link knows its entries' mean size, and what a buffer would free counts as much as what it holds.
   That also cut a queue of 100-byte items from about 10 µs a change to 4, since a pop skips fewer dead entries. Queues of very short or of long items still take 7 to 14.
 - **Running a command again after each miss** is quadratic for one that meets its pages one by one, such as an intersection. Long commands already had stacks of their own, so they wait there.
+- **A command's work was counted in members,** so a step of lookups in a large set took many times as long as was meant, and filling one cost 60 µs a member. Pages that are searched now count too.
 - **Only the form of a part can be checked on loading.** Random commands on collections that broke their type's rules gave thousands of replies shorter than they had announced, and one overflow. Counts are now compared on opening, and a cursor that promised a count gives it or an error.
 
 ## In a real cluster
@@ -115,10 +116,12 @@ One compute node and three memory nodes, debug profile, with files in memory and
 So names as long as a UUID miss the aim by a fifth: a move writes the name three times on each of four levels.
 After a restart, five lookups among a million took 0.3 to 4.8 ms, and `DEL` took 1.6 ms.
 
+A sorted set of five million took 210 s to fill, a thousand members at a time. Cold lookups took 0.7 to 1.6 ms, and `DEL` 5.9 ms. `backup` took 6 s and 800 MB of memory, and `restore` 12 s and 560 MB.
+
 ## A full pool
 
 Removing a tenth of 200,000 members, all over a set, made it a tenth *larger*: every removal was waiting in a buffer. In a pool that one set had filled, that used up the reserve after about 5,000 of 285,000 members.
-T9 keeps the growth under 1%. But each removal then makes a whole leaf garbage, thinly spread, and the cleaner passes over segments that are over 93% live. In 2 of about 20 runs the removals still came to a stop (`experiments/scattered-removals.patch`).
+T9 keeps the growth under 1%. But each removal then makes a whole leaf garbage, thinly spread, and the cleaner passes over segments that are over 93% live. In 2 of about 20 runs the removals still came to a stop (`experiments/scattered-removals.patch`). `DEL` still worked, both times that it was tried in that state.
 The cure is probably in the partition: such writes should leave part of the reserve to plain deletes, and the cleaner should take thin garbage when they wait.
 
 ## Backups

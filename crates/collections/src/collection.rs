@@ -190,13 +190,23 @@ impl<'a> Collection<'a> {
         self.change(Key { map, bytes: key }, Before { is_present: true, page: None }, None)
     }
 
-    /// Returns how many there were. If they are nearly all, it takes time only for the others.
+    /// Returns how many there were. If they are most of the collection, it takes time only for the rest.
     pub fn remove_ranks(&mut self, map: Map, ranks: Range<u64>) -> Result<u64> {
-        let count = ranks.end.min(self.len(map)).saturating_sub(ranks.start);
-        if self.is_quicker_to_rebuild(self.entries() - count) {
-            let kept_in = |other| {
-                if other == map { [0..ranks.start, ranks.end..u64::MAX] } else { [0..u64::MAX, 0..0] }
-            };
+        let ranks = ranks.start..ranks.end.max(ranks.start);
+        self.divide(map, [0..ranks.start, ranks.end..u64::MAX], [ranks, 0..0])
+    }
+
+    /// The same for all the other ranks.
+    pub fn keep_ranks(&mut self, map: Map, ranks: Range<u64>) -> Result<u64> {
+        let ranks = ranks.start..ranks.end.max(ranks.start);
+        self.divide(map, [ranks.clone(), 0..0], [0..ranks.start, ranks.end..u64::MAX])
+    }
+
+    fn divide(&mut self, map: Map, kept: [Range<u64>; 2], removed: [Range<u64>; 2]) -> Result<u64> {
+        let count =
+            removed.iter().map(|ranks| ranks.end.min(self.len(map)).saturating_sub(ranks.start)).sum();
+        if count > 0 && self.is_quicker_to_rebuild(self.entries() - count) {
+            let kept_in = |other| if other == map { kept.clone() } else { [0..u64::MAX, 0..0] };
             let mut kept = Vec::new();
             for (map, ranks) in (0..MAPS as Map).flat_map(|map| kept_in(map).map(|ranks| (map, ranks))) {
                 for pair in self.ranks(map, ranks, Direction::Up)? {
@@ -205,9 +215,13 @@ impl<'a> Collection<'a> {
             }
             return self.keep_only(kept).map(|()| count);
         }
-        let entries = self.ranks(map, ranks, Direction::Up)?.entries();
-        let doomed = entries.map(|entry| Ok((owned(entry?.key), Before::of(Some(entry?))?)));
-        for (key, before) in doomed.collect::<Result<Vec<_>>>()? {
+        let mut doomed = Vec::new();
+        for ranks in removed {
+            for entry in self.ranks(map, ranks, Direction::Up)?.entries() {
+                doomed.push((owned(entry?.key), Before::of(Some(entry?))?));
+            }
+        }
+        for (key, before) in doomed {
             self.change(borrowed(&key), before, None)?;
         }
         Ok(count)
@@ -222,8 +236,8 @@ impl<'a> Collection<'a> {
     /// Whether to [keep only](Self::keep_only) this many entries, rather than remove the others one by one.
     pub fn is_quicker_to_rebuild(&self, kept: u64) -> bool {
         // They are stored twice until the old pages have been reaped.
-        let removed_for_each = if self.pages.shape().is_short_of_room { 100 } else { 4 };
-        self.head.paging.is_some() && self.entries() > kept.saturating_mul(removed_for_each + 1)
+        let removed_for_each = if self.pages.shape().is_short_of_room { 100 } else { 2 };
+        self.head.paging.is_some() && self.entries() >= kept.saturating_mul(removed_for_each + 1)
     }
 
     /// Removes all but these entries, which it has, and leaves all its pages to be reaped (T7).

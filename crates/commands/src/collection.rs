@@ -12,7 +12,6 @@ use crate::{Entry, SORTED_SET, STREAM, Scope, is_collection};
 
 /// Every type keeps one entry for each of its members in this map.
 pub(crate) const MEMBERS: Map = 0;
-const MANY_MEMBERS: u64 = 50_000;
 
 /// `None` unless it is a collection with pages.
 pub(crate) fn extent(entry: Entry<'_>) -> Option<Extent> {
@@ -68,17 +67,6 @@ impl<'a> Open<'a> {
     /// For a value that no key holds.
     pub fn keyless(collection: Collection<'a>, kind: u8) -> Open<'a> {
         Open { collection, key: 0, kind, deadline_ms: None, exists: false, replaces: true }
-    }
-
-    /// Whether to remove so many members by [starting again](Self::restarted) with the rest. That takes no longer
-    /// than copying those, but a full pool refuses it.
-    pub fn is_mostly(&self, removed: u64) -> bool {
-        removed == self.count() && self.exists || removed >= MANY_MEMBERS.max(self.count() / 3 * 2)
-    }
-
-    /// An empty collection in its place, with its deadline.
-    pub fn restarted(&self, keys: &'a Scope<'_>) -> Open<'a> {
-        Open { deadline_ms: self.deadline_ms, ..Open::replacing(keys, self.key, self.kind) }
     }
 
     pub fn count(&self) -> u64 {

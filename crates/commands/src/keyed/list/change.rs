@@ -57,15 +57,7 @@ pub(crate) fn ltrim(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'
     let (first, last) = (integer(request.argument(2))?, integer(request.argument(3))?);
     let mut list = List::open(keys, 0)?;
     let kept = ranks_between(first, last, list.count());
-    if list.0.is_mostly(list.count() - (kept.end - kept.start)) {
-        let mut rest = List(list.0.restarted(keys));
-        list.elements(kept, Direction::Up)?.try_for_each(|element| rest.push(Direction::Down, element?))?;
-        list = rest;
-    } else {
-        for cut in [kept.end..list.count(), 0..kept.start] {
-            list.0.remove_ranks(MEMBERS, cut)?;
-        }
-    }
+    list.0.keep_ranks(MEMBERS, kept)?;
     reply.ok();
     list.finish()?.store(keys)
 }

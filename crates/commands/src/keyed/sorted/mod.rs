@@ -99,6 +99,17 @@ impl<'a> SortedSet<'a> {
     }
 
     pub fn remove_ranks(&mut self, ranks: Range<u64>) -> Outcome {
+        if self.0.is_quicker_to_rebuild(2 * self.count().saturating_sub(ranks.end - ranks.start)) {
+            let mut kept = Vec::new();
+            for ranks in [0..ranks.start, ranks.end..self.count()] {
+                for scored in self.ranks(ranks, Direction::Up)? {
+                    let (score, member) = scored?;
+                    kept.push((MEMBERS, scattered(member), KeyBuffer::from_slice(&encode_score(score))));
+                    kept.push((ORDER, ordered(score, member), KeyBuffer::new()));
+                }
+            }
+            return Ok(self.0.keep_only(kept)?);
+        }
         let keys =
             self.0.ranks(ORDER, ranks, Direction::Up)?.keys().map(|key| key.map(KeyBuffer::from_slice));
         keys.collect::<Result<Vec<_>, _>>()?.iter().try_for_each(|key| self.remove(scored(Ok(key))?))

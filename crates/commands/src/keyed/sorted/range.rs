@@ -192,16 +192,7 @@ pub(crate) fn zremrange<const BY: u8>(
     reply: &mut Reply<'_>,
 ) -> Outcome {
     let (mut set, ranks) = count_range(BY, request, keys, reply)?;
-    if set.0.is_mostly(ranks.end - ranks.start) {
-        let mut rest = SortedSet(set.0.restarted(keys));
-        for kept in [0..ranks.start, ranks.end..set.count()] {
-            set.ranks(kept, Direction::Up)?
-                .try_for_each(|scored| scored.and_then(|(score, member)| rest.put(member, None, score)))?;
-        }
-        set = rest;
-    } else {
-        set.remove_ranks(ranks)?;
-    }
+    set.remove_ranks(ranks)?;
     set.finish()?.store(keys)
 }
 
