@@ -51,7 +51,7 @@ The second crossing was trusted, and could be late too. We meant simply to refus
 So every move would have given errors on the busiest keys, and each refusal costs a connection.
 
 Holding the key is exact: the write's place is fixed before its front is asked, so a client that is still there has written nothing ahead of it. We had rejected it as stopping the key for everyone.
-But questions overlap, so it delays the key by a round trip and does not slow it; other sessions' reads pass; and a front that once takes over 0.5 s is not waited for until it has been quick again.
+But questions overlap, so it delays the key by a round trip and does not slow it; other sessions' reads pass; and a front that once takes over 0.5 s is not waited for during the next second, or until it has been quick again.
 Only then is the write sent back, and the second time refused.
 
 That made the rule for silences needless, but for one case: a front whose machine was paused does not know its writes' ages. So after a silence its times are ignored until it has answered a question,

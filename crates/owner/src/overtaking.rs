@@ -28,6 +28,8 @@ use crate::recent_writes::hashes;
 const MARGIN: Duration = Duration::from_millis(50);
 /// The longest that a key waits for a word.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// If it lasted, the first doubted write after a stall would be refused, however much later.
+const SLOWNESS: Duration = Duration::from_secs(1);
 
 pub struct Doubt {
     asked_at: Instant,
@@ -41,8 +43,8 @@ pub struct Credit {
     /// From the start of the first silence that no word has followed, to the end of the last.
     silent: Cell<Option<(Instant, Instant)>>,
     unanswered: RefCell<VecDeque<Rc<Doubt>>>,
-    /// Its latest word took too long, so no key waits for the next.
-    is_slow: Cell<bool>,
+    /// A word has taken too long, so no key waits for another before this.
+    slow_until: Cell<Instant>,
 }
 
 impl Credit {
@@ -60,7 +62,7 @@ impl Credit {
     pub fn note_word(&self, is_wanted: bool) {
         let Some(doubt) = self.unanswered.borrow_mut().pop_front() else { return };
         doubt.is_wanted.set(Some(is_wanted));
-        self.is_slow.set(doubt.asked_at.elapsed() >= PATIENCE);
+        self.slow_until.set(if doubt.asked_at.elapsed() >= PATIENCE { now() + SLOWNESS } else { Instant::default() });
         self.silent.update(|silent| silent.filter(|&(_, ended)| doubt.asked_at < ended));
     }
 }
@@ -147,9 +149,11 @@ impl<N: Neighbour> Owner<N> {
                 None if !caller.is_open() || !self.may_run(&source) => {
                     return self.answer(source, Answer::Returned);
                 }
-                None if is_overdue || caller.credit.is_slow.get() => {
+                None if is_overdue || now() < caller.credit.slow_until.get() => {
                     hooks::probe("owner: a front's word did not come in time");
-                    caller.credit.is_slow.set(true);
+                    if is_overdue {
+caller.credit.slow_until.set(now() + SLOWNESS);
+}
                     return self.answer(source, Answer::Overtaken);
                 }
                 None => return self.waiting.add(source, doubt),
