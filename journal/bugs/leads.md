@@ -112,7 +112,8 @@ Seen, and not traced:
 
 - Two runs of `storm` on full pools had waits of 5.4 to 8.9 s, under overlapping faults on a busy machine.
 - In a full pool with a node down, `FLUSHALL` needed three tries, and blamed the node rather than space.
-- After a freeze of 2 s, default redis-py's transactions raise `TryAgainError` (3 runs of 3).
+- After a freeze of 2 s, default redis-py's transactions raise `TryAgainError` (3 runs of 3). The woken node refused the waiting `EXEC`, and redis-py retries a transaction only for `MOVED`.
+  It now redirects it, if it has read who its heir is, and 8 runs of 8 had no error.
 - On a healthy, loaded cluster, `status` was twice not ok because of `partitions.unchecked`.
 - With one memory node 500 ms away, a second compute node got slots only after 40 to 50 s.
 - Two or three writes got `UNKNOWN` around drains, in one run of two.

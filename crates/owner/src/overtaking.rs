@@ -62,7 +62,11 @@ impl Credit {
     pub fn note_word(&self, is_wanted: bool) {
         let Some(doubt) = self.unanswered.borrow_mut().pop_front() else { return };
         doubt.is_wanted.set(Some(is_wanted));
-        self.slow_until.set(if doubt.asked_at.elapsed() >= PATIENCE { now() + SLOWNESS } else { Instant::default() });
+        self.slow_until.set(if doubt.asked_at.elapsed() >= PATIENCE {
+            now() + SLOWNESS
+        } else {
+            Instant::default()
+        });
         self.silent.update(|silent| silent.filter(|&(_, ended)| doubt.asked_at < ended));
     }
 }
@@ -152,8 +156,8 @@ impl<N: Neighbour> Owner<N> {
                 None if is_overdue || now() < caller.credit.slow_until.get() => {
                     hooks::probe("owner: a front's word did not come in time");
                     if is_overdue {
-caller.credit.slow_until.set(now() + SLOWNESS);
-}
+                        caller.credit.slow_until.set(now() + SLOWNESS);
+                    }
                     return self.answer(source, Answer::Overtaken);
                 }
                 None => return self.waiting.add(source, doubt),

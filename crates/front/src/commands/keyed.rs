@@ -6,12 +6,12 @@ use bytes::Bytes;
 use tenure_commands::{Access, Call};
 use tenure_host::{hooks, random_below};
 
-use super::cluster::host_and_port;
 use super::common::Replied;
 use super::pipelines;
 use crate::client::{BEHIND_A_REFUSAL, Connection, EVERY_SLOT, Port, Ticket};
 use crate::operation::{Operation, Origin};
 use crate::replies::refuse;
+use crate::routing::moved;
 use crate::state::Front;
 use crate::{replies, routing};
 use tenure_orders::OPERATION_BYTES;
@@ -189,13 +189,6 @@ fn redirection(front: &Front, connection: &Connection, slot: u16, work: &Work) -
             beyond.filter(|it| *it != front.config.advertise).map(|it| across_split(front, slot, &it))
         }
     }
-}
-
-fn moved(front: &Front, slot: u16, address: &str) -> Bytes {
-    debug_assert_ne!(address, front.config.advertise, "no node redirects to itself");
-    front.counters.redirects.add();
-    let (host, port) = host_and_port(address);
-    front.encode_error(format_args!("MOVED {slot} {host}:{port}"))
 }
 
 /// A dead rack looks the same as a split, so some requests are told the cause instead.

@@ -3,7 +3,8 @@
 use std::cell::Ref;
 use std::net::IpAddr;
 
-use tenure_host::now;
+use bytes::Bytes;
+use tenure_host::{host_and_port, now};
 use tenure_orders::{Node, NodeId, PartitionId, Route, Routes};
 
 use crate::state::Front;
@@ -25,6 +26,20 @@ pub fn redirect(front: &Front, slot: u16, client: IpAddr) -> Option<Ref<'_, str>
     }
     let address = Ref::filter_map(routes, |routes| elsewhere(front, routes, slot, is_here, client)).ok()?;
     (now() >= front.placement.changes(partition).settled_at).then_some(address)
+}
+
+pub fn moved(front: &Front, slot: u16, address: &str) -> Bytes {
+    debug_assert_ne!(address, front.config.advertise, "no node redirects to itself");
+    front.counters.redirects.add();
+    let (host, port) = host_and_port(address).unwrap_or((address, 0));
+    front.encode_error(format_args!("MOVED {slot} {host}:{port}"))
+}
+
+/// A redirect to the owner, unless that is not known to be another node.
+pub fn moved_to_owner(front: &Front, slot: u16) -> Option<Bytes> {
+    let routes = front.placement.routes();
+    let owner = live_route(front, &routes, front.layout.partition_of(slot))?.owner;
+    (owner.id != front.config.id).then(|| moved(front, slot, &owner.address))
 }
 
 /// The other node to forward to. After the owner has returned work, `try_receiver` prefers the receiver

@@ -16,7 +16,7 @@ use crate::state::Front;
 
 pub use ask::{MALFORMED_REPLY, ask, ask_for, probe};
 pub use changes::{connect_to_watched_nodes, follow_presences, follow_routes};
-pub use destination::{redirect, relay_for};
+pub use destination::{moved, redirect, relay_for};
 pub use given_up::{HALF_CLOSE, STALE, gives_up_waiting, is_given_up};
 pub use submit::submit;
 

@@ -7,9 +7,10 @@ use bytes::Bytes;
 use tenure_host::{Instant, hooks, now, timeout};
 use tenure_orders::PartitionId;
 
-use super::destination::is_expected_soon;
+use super::destination::{is_expected_soon, moved_to_owner};
 use super::given_up::{STALE, gives_up_waiting};
 use super::submit::{submit, way_for};
+use crate::client::Port;
 use crate::operation::{Operation, Origin};
 use crate::replies::{conclude, not_sent};
 use crate::state::Front;
@@ -114,7 +115,13 @@ fn stop_waiting_for_a_former_owner(front: &Rc<Front>, partition: PartitionId, st
 /// Why a held operation should wait no longer, if it should not.
 fn reason_to_give_up(front: &Front, operation: &Operation, now: Instant) -> Option<Bytes> {
     if gives_up_waiting(front, operation) {
-        return Some(STALE);
+        // A client that is still there follows a redirect, but several libraries report `TRYAGAIN` for a transaction.
+        let follows_redirects = matches!(&operation.origin, Origin::Client(client, _) if client.port == Port::Cluster && !client.has_hung_up());
+        let redirect = || {
+            moved_to_owner(front, operation.order.slot)
+                .filter(|_| follows_redirects && !operation.order.work.is_keyless())
+        };
+        return Some(inherited_refusal(operation).or_else(redirect).unwrap_or(STALE));
     }
     let partition = operation.order.partition;
     let timed_out_at = front.lanes.with(partition, |lane| lane.timed_out_at);

@@ -274,6 +274,27 @@ fn a_node_that_wakes_replaced_runs_no_waiting_write_though_it_sees_no_hang_up() 
     assert_eq!(for_each_key(&mut Wire::connect(any_key), "GET k#"), vec![bulk("new"); 256]);
 }
 
+/// Several libraries send a transaction again after `MOVED`, and not after `TRYAGAIN`.
+#[test]
+fn a_node_that_wakes_replaced_redirects_the_transaction_that_waited() {
+    let mut cluster = Cluster::start(2, 1);
+    // A node that has yet to read who replaced it can only refuse.
+    let is_redirected = (0..4).any(|_| {
+        cluster.wait_until_all_have_slots();
+        cluster.await_plan();
+        let (mut wire, mut keys) = (cluster.connect(1), (0..).map(|key: u32| key.to_string()));
+        let key = keys.find(|key| cluster.connect(1).call(&format!("SET {key} 0")) == ok()).unwrap();
+        cluster.fleet.freeze(NodeId::Compute(1)).unwrap();
+        wire.stream.write_all(&encode(&["MULTI", &format!("INCR {key}"), "EXEC"])).unwrap();
+        eventually("the heir serves the key", || cluster.connect(0).call(&format!("GET {key}")) == bulk("0"));
+        cluster.fleet.thaw(NodeId::Compute(1)).unwrap();
+        let [_, _, reply] = [(); 3].map(|()| wire.receive().unwrap());
+        assert!(matches!(error_code(&reply), Some("MOVED" | "TRYAGAIN")), "{reply:?}");
+        moved_to(&reply) == Some(cluster.address(0))
+    });
+    assert!(is_redirected);
+}
+
 #[test]
 fn a_node_that_nobody_replaced_finds_a_hang_up_behind_a_long_pipeline() {
     // A node that has no partition loses none.
