@@ -25,6 +25,9 @@ With that write left out on purpose, the simulator found a field that came back 
 
 The store runs a read again, behind the pending writes, if it turns out to change its key.
 
+At first I forgot `WATCH`. `EXEC` compared only versions, so it committed although a field that the client had read had expired meanwhile. The simulator found it once fields had deadlines there.
+`EXEC` now looks at the next deadline of each watched hash, and stores the horizon before it answers null, so that a retry succeeds.
+
 Keys must go even if nobody reads them, and `EXISTS` must agree with `HLEN`. When every field has a deadline, the record takes the last one, and the store's ordinary expiry does the rest. A kind of its own tells `TTL` to answer −1.
 That leaves one gap: a key with a later deadline of its own outlasts its fields until a hash command visits it. Closing it would make `TTL` and `SET … KEEPTTL` load every value, to find the key's own deadline there.
 

@@ -18,6 +18,10 @@ pub fn is_collection(kind: u8) -> bool {
     kind > HASH && usize::from(type_of(kind)) < NAMES.len()
 }
 
+pub fn may_have_field_deadlines(kind: u8) -> bool {
+    matches!(kind, MAPPED_HASH | FADING_HASH)
+}
+
 /// The type that clients see, as the first of the kinds in which it is stored.
 pub fn type_of(kind: u8) -> u8 {
     if matches!(kind, MAPPED_HASH | FADING_HASH) { HASH } else { kind }

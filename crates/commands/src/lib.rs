@@ -38,8 +38,12 @@ pub use double::double_text;
 pub use glob::{Pattern, PatternTooLong};
 pub use imported::{encode_hash, encode_whole, whole_read};
 pub use keyed::hash::Field;
+pub use keyed::hash::mapped::has_expired_fields;
 pub use keyspace::{Entry, Keyspace};
-pub use kinds::{HASH, LIST, SET, SORTED_SET, STREAM, STRING, is_collection, kind_name, type_named, type_of};
+pub use kinds::{
+    HASH, LIST, SET, SORTED_SET, STREAM, STRING, is_collection, kind_name, may_have_field_deadlines,
+    type_named, type_of,
+};
 pub use lookup::{commands, find_command};
 use scope::Scope;
 pub use sequence::{Sequence, Stopped};

@@ -1,9 +1,9 @@
 //! Applying work to its keys, in slices if it is long.
 
 use bytes::BytesMut;
-use tenure_commands::{Access, Keyspace, Sequence, Stopped, answer_time};
+use tenure_commands::{Access, Call, Keyspace, Sequence, Stopped, answer_time, has_expired_fields};
 use tenure_orders::{Question, Step, Transaction, Work};
-use tenure_resp::Reply;
+use tenure_resp::{Reply, Request};
 use tenure_scripts::Run;
 use tenure_store::Keys;
 
@@ -88,6 +88,14 @@ fn run_transaction(
             .enumerate()
             .any(|(key, (_, version))| keys.keys.version(key) != *version)
         {
+            reply.null_array();
+            return Ok(());
+        }
+        // S11: a field's expiry spoils a watch, as a key's does. Any command on the hash stores it, so a retry can succeed.
+        if let Some(key) = (0..transaction.watched.len()).find(|&key| has_expired_fields(keys, key)) {
+            let count = Request::from_arguments(&[&b"HLEN"[..], &transaction.watched[key].0]);
+            let (count, mut unused) = (Call::new(count).expect("HLEN takes any key"), BytesMut::new());
+            sequence.run(&count, keys, key, &mut Reply::new(&mut unused, reply.protocol()))?;
             reply.null_array();
             return Ok(());
         }

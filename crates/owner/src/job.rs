@@ -131,6 +131,11 @@ impl<N: Neighbour> tenure_store::Operation for Job<N> {
         }
     }
 
+    /// A watch must see whether a field has expired.
+    fn is_always_needed(kind: u8) -> bool {
+        tenure_commands::may_have_field_deadlines(kind)
+    }
+
     fn needs_value(&self, key: usize) -> bool {
         self.source.order().work.needs_value(key)
     }

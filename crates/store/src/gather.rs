@@ -26,6 +26,7 @@ struct Gathered {
     /// Under the number of each key's first occurrence, as is `is_needed`. One that is not needed is empty.
     values: Vec<Option<Value>>,
     is_needed: Vec<bool>,
+    is_always_needed: fn(u8) -> bool,
     /// Needed values of which only the head has been read.
     left_out: Vec<usize>,
     /// Of all the needed values, those included.
@@ -34,6 +35,7 @@ struct Gathered {
 
 impl Gathered {
     fn note(&mut self, number: usize, mut value: Option<Value>, left_out_bytes: usize) {
+        self.is_needed[number] |= value.as_ref().is_some_and(|value| (self.is_always_needed)(value.kind));
         match &mut value {
             Some(value) if self.is_needed[number] => {
                 self.bytes += value.bytes.len() + left_out_bytes;
@@ -58,7 +60,13 @@ impl<O: Operation> Run<O> {
             self.ownership.note_reads(job);
             (0..count).for_each(|number| is_needed[job.first(number)] |= job.work.needs_value(number));
         });
-        let mut gathered = Gathered { values, is_needed, left_out: Vec::new(), bytes: 0 };
+        let mut gathered = Gathered {
+            values,
+            is_needed,
+            is_always_needed: O::is_always_needed,
+            left_out: Vec::new(),
+            bytes: 0,
+        };
 
         let mut unknown = Vec::new();
         for number in 0..count {
@@ -158,7 +166,8 @@ impl<O: Operation> Run<O> {
                 left_out_bytes,
             );
         } else if let Some(entry) = cache.values.peek(self.ownership.number, hash.full, key) {
-            let bytes = Bytes::copy_from_slice(if gathered.is_needed[number] { entry.value } else { &[] });
+            let is_needed = gathered.is_needed[number] || O::is_always_needed(entry.kind);
+            let bytes = Bytes::copy_from_slice(if is_needed { entry.value } else { &[] });
             gathered.note(number, Some(Value { kind: entry.kind, deadline_ms: entry.deadline_ms, bytes }), 0);
         } else {
             return Ok(false);

@@ -30,6 +30,10 @@ pub trait Operation: 'static {
     fn needs_value(&self, _number: usize) -> bool {
         true
     }
+    /// Whether a value of this kind, which must be short, is needed even where [`Self::needs_value`] says not.
+    fn is_always_needed(_kind: u8) -> bool {
+        false
+    }
     fn session(&self) -> u64;
     /// A hint that it will soon be executed or finished, so it may [`prefetch`](crate::prefetch) itself.
     fn prefetch(&self) {}

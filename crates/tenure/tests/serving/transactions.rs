@@ -259,3 +259,30 @@ fn a_script_that_is_sent_once_outlives_a_transaction_that_did_not_run() {
     let aborted = wire.pipeline(&["MULTI", "EVAL return(1) 0", "NONSENSE", "EXEC", BY_NAME]).unwrap();
     assert_eq!((error_code(&aborted[3]), &aborted[4]), (Some("EXECABORT"), &Value::Integer(1)));
 }
+
+#[test]
+fn a_field_that_expires_spoils_a_watch_once() {
+    let cluster = Cluster::start(1, 1);
+    let mut wire = cluster.connect(0);
+    // A transaction of many keys is given only the values that it needs.
+    for others in [0, 100] {
+        let watch = (0..others).fold("WATCH {t}offers".to_owned(), |line, key| format!("{line} {{t}}{key}"));
+        let commit = |wire: &mut Wire| wire.pipeline(&["MULTI", "SET {t}taken 1", "EXEC"]).unwrap().remove(2);
+        let mut is_watched_in_time = false;
+        while !is_watched_in_time {
+            wire.pipeline(&[
+                "UNWATCH",
+                "HSET {t}offers lasting 1",
+                "HSETEX {t}offers PX 300 FIELDS 1 brief 1",
+                &watch,
+            ])
+            .unwrap();
+            is_watched_in_time = wire.call("HEXISTS {t}offers brief") == Value::Integer(1);
+        }
+        thread::sleep(Duration::from_millis(500));
+        assert_eq!(commit(&mut wire), Value::Null);
+        eventually("a retry commits", || {
+            wire.call(&watch) == ok() && commit(&mut wire) == Value::Array(vec![ok()])
+        });
+    }
+}

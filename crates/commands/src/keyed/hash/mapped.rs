@@ -13,12 +13,13 @@
 //! however many fields it ends. Their entries are removed a few at a time, by that change and later ones.
 
 use bytes::{Buf, BufMut};
-use tenure_collections::{Direction, Error, KeyBuffer, Map, Pair, member_of, scattered};
+use tenure_collections::{Collection, Direction, Error, KeyBuffer, Map, Pair, member_of, scattered};
 
 use super::Field;
 use crate::collection::{MEMBERS, Open, exactly};
 use crate::failure::Outcome;
 use crate::kinds::{FADING_HASH, MAPPED_HASH};
+use crate::{Keyspace, may_have_field_deadlines};
 
 const DEADLINES: Map = 1;
 const REMOVED_AT_ONCE: u64 = 256;
@@ -58,6 +59,15 @@ impl Summary {
             _ => (MAPPED_HASH, own_deadline_ms),
         }
     }
+}
+
+/// Whether the key is a hash with fields that the next command on it will find expired.
+pub fn has_expired_fields(keys: &impl Keyspace, key: usize) -> bool {
+    let next_ms = || {
+        let entry = keys.get(key).filter(|entry| may_have_field_deadlines(entry.kind))?;
+        Summary::decode(Collection::open(entry.value, keys.pages()).ok()?.meta()).ok()?.next_ms
+    };
+    next_ms().is_some_and(|next_ms| keys.has_passed(next_ms))
 }
 
 pub(crate) struct Mapped<'a> {
