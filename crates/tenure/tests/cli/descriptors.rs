@@ -37,10 +37,13 @@ fn every_key_is_served(client: &mut Client) {
 
 #[test]
 fn a_crowded_compute_node_reconnects_to_the_pool_and_lets_other_nodes_in() {
-    let (directory, any_key) = (TempDir::new().unwrap(), port());
+    let (directory, own_any_key, any_key) = (TempDir::new().unwrap(), port(), port());
     let mut fleet = lone_node(&directory, 2);
+    // Each thread is a node, so only this port serves every key.
+    fleet.restart_with(Compute(0), &["--any-key-listen", &own_any_key.address.to_string()]).unwrap();
+    fleet.wait_until_ready().unwrap();
     let crowded = fleet.address(Compute(0)).unwrap();
-    let mut client = Client::connect(crowded).unwrap();
+    let [mut client, mut observer] = [own_any_key.address, crowded].map(|it| Client::connect(it).unwrap());
     every_key_is_served(&mut client);
     limit_open_files(&fleet, Compute(0));
     let mut callers = crowd(crowded);
@@ -56,7 +59,7 @@ fn a_crowded_compute_node_reconnects_to_the_pool_and_lets_other_nodes_in() {
 
     fleet.add_compute_with(&["--any-key-listen", &any_key.address.to_string()]).unwrap();
     every_key_is_served(&mut eventually("the new node", || Client::connect(any_key.address).ok()));
-    assert!(client.slots().unwrap().iter().any(|range| range.owner == crowded));
+    assert!(observer.slots().unwrap().iter().any(|range| range.owner == crowded));
 }
 
 #[test]
