@@ -4,7 +4,7 @@ Why Tenure is built as it is. Each file takes one decision: the problem, the opt
 Its figures are of the commits that it names; [docs/](../docs) has the present ones. The sides that lost are patches in
 [experiments/](../experiments), and each begins with the commit that it applies to.
 
-[bugs/](bugs) has a file for each bug of release 0.3.0: how it was found, its cause, and its fix or what is known of one.
+[bugs/](bugs) has a file for each bug found since release 0.3.0: how it was found, its cause, and its fix or what is known of one.
 
 ## The design
 
@@ -44,6 +44,10 @@ Read these first, in order.
 | [longer-reserve-lists](longer-reserve-lists.md) | Keeping a large enough reserve on a large memory node |
 | [which-layout-to-believe](which-layout-to-believe.md) | Noticing a disk from before a migration |
 | [migration](migration.md) | Finding room for seats in an old pool, and a migration that can be raced or repeated |
+| [levels](levels.md) | Pool format 4, shutting out old releases, and raising the level under load |
+| [naming-a-pool](naming-a-pool.md) | How a node is told which pool it serves |
+| [standing-orders](standing-orders.md) | Repair that outlives its command, and losses that are declared with nobody awake |
+| [hidden-keys](hidden-keys.md) | A second namespace in the index |
 
 ## A compute node
 
@@ -63,6 +67,9 @@ Read these first, in order.
 | [read-window](read-window.md) | Where a flood of uncached reads waits |
 | [busyness](busyness.md) | What to scale on, since CPU use is high at any load |
 | [floods](floods.md) | Keeping overload from causing takeovers, or lengthening them |
+| [front-and-owner](front-and-owner.md) | The boundary between clients and the store |
+| [receipts](receipts.md) | Where a write's reply is kept so that it runs once, and how that is forgotten safely |
+| [repeating-forwarded-writes](repeating-forwarded-writes.md) | Sending a write again after its owner's death |
 
 ## The fleet
 
@@ -80,6 +87,18 @@ Read these first, in order.
 | [hot-keys](hot-keys.md) | Relays that ask, or copies that are invalidated |
 | [whom-a-connection-reaches](whom-a-connection-reaches.md) | Proving pool and node, two nodes under one address, and sharing out descriptors |
 | [scale](scale.md) | What 400 million keys and 1,000 nodes needed |
+| [standing-still](standing-still.md) | When partitions move |
+| [receivers-set-the-pace](receivers-set-the-pace.md) | Who starts a move, and stopping for one commit |
+
+## Collections
+
+| File | Decides |
+|---|---|
+| [collections](collections.md) | Four ways to store a large collection, measured |
+| [storing-pages](storing-pages.md) | Loading pages on demand, and finding those that a blind `SET` orphans |
+| [collection-commands](collection-commands.md) | How each type is filed, and searching nearest first |
+| [hashes](hashes.md) | Two forms of a hash, and deadlines on fields |
+| [long-commands](long-commands.md) | Commands as plain functions that can pause |
 
 ## Clients and tools
 
