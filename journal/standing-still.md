@@ -1,0 +1,38 @@
+# A fleet with no need stands still
+
+## The problem
+
+The planner kept every worker within 1.14 times the mean load, whatever that load was. With one key at a time taking 1,000 requests a second, on four nodes that were 7% busy,
+it made up to 223 moves in 30 s. Each move can give an auto-pipelining client errors. At full size it made 110 a second with no event.
+
+## Options
+
+| Rule | Verdict |
+|---|---|
+| A wider band, or a longer wait | Not built. One key can be any multiple of a small mean, for any time. |
+| A larger constant in each partition's weight | Not built. It would be a guess at capacity in requests a second, which differs threefold between kinds of client. |
+| Level until the fleet has settled, after a change of members | Not built. Under a drifting load it never settles, which is the fault itself. |
+| **Level once after a change of members; otherwise only a worker that is short gives** | Chosen (M1) |
+
+"Short" comes from what the worker measures, and needs no figure for its capacity: [busy](busyness.md) for 60% of its time, or strained, or queueing for the pool. The autoscaler aims for 55%, and a
+worker sheds only above 1.14 times the mean. So a fleet at its target is just at the point where balancing begins.
+
+"Once" is at most ten passes of the balancer, 200 ms apart. Passes change only goals, so the moves may take as long as they like. Tidying the slot map happens only then.
+
+Two cases needed more than a flag:
+
+- A joiner that is saturated or excluded at that moment gets nothing, and no later pass would feed it. So each member is *owed* a levelling until it could take part in one.
+- A giver may accept an offer after its move was withdrawn. The planner took that for a takeover, and levelled again. It now remembers the last receiver.
+
+The rule that kept the last loads through a pause in traffic was deleted, since a pause now moves nothing.
+
+## Measured
+
+STEADY
+
+## Costs, and what is not known
+
+- A fleet with room can be very uneven, so its busiest node has longer queues than it might. The effect on the evening's p99 was not measured.
+- A thread that is short of CPU counts as short, because time in a turn includes time without a core. Forty nodes on three cores therefore still made a few moves with no event: 12 and 35 in two runs.
+- On a saturated fleet, a second step of 6 s once gave 2.9 million requests a second where the first gave 2.3. Whether M1 or M2 slows that fleet's search for its balance has not been looked into.
+- The simulator has no CPU time, so only its joins, leaves and takeovers move partitions now.
