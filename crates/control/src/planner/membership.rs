@@ -4,6 +4,7 @@
 //! of the planner's own worker land, so a slow disk or a pause of the planner strikes nobody off.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -68,6 +69,12 @@ impl Membership {
     /// One past the last cell that has had a worker lately.
     pub fn extent(&self) -> CellId {
         self.entries.last_key_value().map_or(0, |(&cell, _)| cell).max(self.host.cell) + 1
+    }
+
+    /// Those that have had a worker lately, in runs.
+    pub fn known_cells(&self) -> Vec<Range<CellId>> {
+        let cells = Vec::from_iter(self.entries.keys().copied());
+        cells.chunk_by(|one, next| one + 1 == *next).map(|run| run[0]..run[run.len() - 1] + 1).collect()
     }
 
     /// Takes in one copy of a cell.

@@ -32,6 +32,8 @@ use crate::worker::{CellId, Occupant, State};
 /// How often the planner reads the board from one keeper, and how often when the fleet is idle and settled.
 pub const TICK: Duration = Duration::from_millis(25);
 const IDLE_TICK: Duration = Duration::from_millis(100);
+/// Most cells are free, so they are searched for joiners only this often.
+const SEARCH_PERIOD: Duration = IDLE_TICK;
 const BALANCE_PERIOD: Duration = Duration::from_millis(200);
 /// The balancer does not wait for its period when the busiest worker's load has grown by this factor, and is
 /// enough to be measured in one report.
@@ -71,6 +73,7 @@ pub struct Term {
     /// The busiest worker's load at that time.
     balanced_peak: u32,
     planned_at: Instant,
+    last_search: Option<(MemberId, Instant)>,
 }
 
 impl Term {
@@ -99,6 +102,7 @@ impl Term {
             balanced_at: None,
             balanced_peak: 0,
             planned_at: Instant::default(),
+            last_search: None,
             news,
             pool,
             log,
@@ -139,7 +143,17 @@ impl Term {
 
     fn read(&mut self) {
         let (pool, membership, news) = (self.pool.clone(), self.membership.clone(), self.news.clone());
-        self.keepers.visit_next(|keeper| read_board(pool, keeper, membership, news));
+        self.keepers.visit_next(|keeper| {
+            // A joiner may reach only one keeper, so they take turns unless just one is left.
+            let is_due = |(last, then): (_, Instant)| {
+                then.elapsed() >= SEARCH_PERIOD * (1 + u32::from(last == keeper))
+            };
+            let searches = self.last_search.is_none_or(is_due) || !membership.borrow().has_been_read();
+            if searches {
+                self.last_search = Some((keeper, now()));
+            }
+            read_board(pool, keeper, searches, membership, news)
+        });
         self.publisher.serve_all();
         let membership = self.membership.borrow();
         self.survey.read(self.assignments.uncertain(&self.fleet, membership.disputes(), now()), |at| {
@@ -286,22 +300,29 @@ fn claimant(membership: &Membership, partition: PartitionId) -> Option<CellId> {
 async fn read_board(
     pool: Pool,
     keeper: MemberId,
+    searches: bool,
     membership: Rc<RefCell<Membership>>,
     news: Rc<Signal>,
 ) -> Result<(), PoolError> {
-    let (mut start, mut squatters) = (0, Vec::new());
+    let (mut stretches, mut start, mut squatters) = (membership.borrow().known_cells(), 0, Vec::new());
     loop {
-        let end = pool.layout().cells.min(membership.borrow().extent() + JOINING_WINDOW);
-        if end <= start {
+        if searches {
+            let extent = membership.borrow().extent();
+            let end = pool.layout().cells.min(extent + JOINING_WINDOW);
+            // Read by itself, the window is usually all zeros, which a reply leaves out.
+            stretches = Vec::from_iter([start..extent.min(end), start.max(extent)..end]);
+            start = end;
+        }
+        stretches.retain(|stretch| !stretch.is_empty());
+        if stretches.is_empty() {
             break;
         }
-        let (cells, mut membership) =
-            (board::read(&pool, keeper, start..end).await?, membership.borrow_mut());
-        for (number, cell) in (start..).zip(cells) {
+        let read = try_join_all(stretches.iter().map(|it| board::read(&pool, keeper, it.clone()))).await?;
+        let mut membership = membership.borrow_mut();
+        for (number, cell) in stretches.drain(..).flatten().zip(read.into_iter().flatten()) {
             membership.observe(number, &cell, now());
             squatters.extend(membership.squatter(number, cell.serial()));
         }
-        start = end;
     }
     if membership.borrow_mut().conclude() {
         news.notify();

@@ -32,8 +32,9 @@ const MOST_DEFERRED_BYTES: usize = 4 << 20;
 
 /// How many of its parked reads a connection may have the disk working on, so that connections take turns.
 const DEMANDS_AT_ONCE: usize = 16;
-/// A shorter read costs less to copy than to lend, and to send whole than to trim.
-const SHORTEST_LONG_READ: usize = 16 << 10;
+/// A shorter read costs less to copy than to lend, and to send whole than to trim. A reserve's list is this long, and
+/// mostly zeros.
+const SHORTEST_LONG_READ: usize = 8 << 10;
 /// After verbs that cover this much, the connection lets the others have a turn.
 const QUANTUM_BYTES: usize = 256 << 10;
 
