@@ -319,7 +319,7 @@ impl Recipe {
             "S4.lease" => Recipe::Drill(Drill::DeposedWriter),
             "C12" => Recipe::Readers,
             "C12.early" => Recipe::Drill(Drill::LateConfirmation),
-            "C5.giver" => Recipe::Drill(Drill::TalkativeGiver),
+            "C5.giver" | "M3.unread" => Recipe::Drill(Drill::TalkativeGiver),
             "C2.lease" | "C2.trust" | "C4.unasked" | "C6.boot" | "C12.one" | "C12.untrusted" => {
                 Recipe::Drill(Drill::ForgottenHeir)
             }

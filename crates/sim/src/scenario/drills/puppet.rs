@@ -113,7 +113,10 @@ impl Puppet {
         });
         let given = giver.order(async |stage| {
             let partition = stage.partition()?;
-            partition.hand_over(Some(partition.await_offer(now() + LATE).await?)).await
+            let offer = partition.await_offer(now() + LATE).await?;
+            // M3: the receiver has yet to read this.
+            stage.actor.write_some(&partition, &[GROUP]).await?;
+            partition.hand_over(Some(offer)).await
         });
         given.await.and(received.await)
     }

@@ -86,6 +86,10 @@ pub async fn late_confirmation(cluster: &Rc<Cluster>) -> Outcome {
 pub async fn talkative_giver(cluster: &Rc<Cluster>) -> Outcome {
     let (giver, receiver) = (Puppet::owner(cluster).await?, Puppet::start(cluster).await?);
     receiver.receive_from(&giver).await?;
+    if !cluster.world.hooks.probes().contains_key("authority: a receiver went on where its giver stopped") {
+        return Err("M3: a receiver waited for commits of its own, though nothing had failed".into());
+    }
+    receiver.read().await?;
     receiver.write().await?;
     _ = (giver.read().await, giver.write().await);
     Ok(receiver.read().await?)
