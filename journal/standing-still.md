@@ -22,13 +22,19 @@ worker sheds only above 1.14 times the mean. So a fleet at its target is just at
 Two cases needed more than a flag:
 
 - A joiner that is saturated or excluded at that moment gets nothing, and no later pass would feed it. So each member is *owed* a levelling until it could take part in one.
+  At first that covered only takers, and a joiner got nothing if its only giver was excluded.
 - A giver may accept an offer after its move was withdrawn. The planner took that for a takeover, and levelled again. It now remembers the last receiver.
 
 The rule that kept the last loads through a pause in traffic was deleted, since a pause now moves nothing.
 
 ## Measured
 
-STEADY
+That load, for 30 s, on four nodes. One run each.
+
+| | Moves | Errors of an auto-pipelining ioredis |
+|---|---|---|
+| `9493c1a` | 133 | 28 |
+| With M1 | 0 | 0 |
 
 ## Costs, and what is not known
 

@@ -19,9 +19,9 @@
 - **What was left.** The other four had 36 to 98 failed requests, with waits of up to 6.3 s, on cores that other clusters shared. Most met a closed connection, which was
   [B164](B164-receiver-sends-clients-back.md). In one run six writes got "timed out waiting for memory nodes that keep answering", as the same load had before any node left.
   That is a write which full links kept from being saved for 2 s. It was in none of the runs that traced B164.
-- **Still open.** With B164 and B165 fixed, the script passed 7 runs of 7, and then failed 2 of 10 on a busy machine, with 32 and 130 failed requests and waits of 3.9 s. It does not name the errors, and they were not traced.
-  B173 may be the same fault.
-- **Tests.** `a_leaver_keeps_each_partition_until_a_slow_receiver_has_it`, `a_leaver_is_emptied_even_if_every_move_takes_far_longer_than_usual` and `congestion::tests` in `tenure-control`.
+- **Later.** With B164 and B165 fixed, the script passed 7 runs of 7, and then failed 2 of 10 on a busy machine, with 32 and 130 failed requests. Those were not traced.
+  The planner's windows and time limits have since given way to [receivers that set the pace](../receivers-set-the-pace.md). The script has passed two runs since, which proves little.
+- **Tests.** `a_leaver_keeps_each_partition_until_a_slow_receiver_has_it`, `a_slow_move_is_neither_withdrawn_nor_joined_by_more` and `intake::tests` in `tenure-control`.
 
 ## A check that never ended
 

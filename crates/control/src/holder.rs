@@ -76,8 +76,8 @@ pub trait Holder: 'static {
         seen_epoch: u32,
     ) -> impl Future<Output = Result<(), Self::Error>>;
 
-    /// Offers to take the partition from its live owner, for as long as it `is_wanted`. Returns the pool bytes
-    /// that this read.
+    /// Offers to take the partition from its live owner, for as long as it `is_wanted`. That is first asked once the partition
+    /// has been loaded. Returns the pool bytes that this read.
     fn receive(
         &self,
         partition: PartitionId,

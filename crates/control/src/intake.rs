@@ -2,7 +2,8 @@
 //!
 //! Only the receiver knows what a move costs it, and nothing else limits how long one may take. Moves that are slow
 //! because they crowd one another or the requests need fewer at a time. Those that are slow because the pool is far away
-//! need more. So a move counts as slow only if it took far longer than its round trips should.
+//! need more. So a move counts as slow only if its loading took far longer than its round trips should. The wait for the
+//! giver does not count: one that is overloaded needs relief all the sooner.
 
 use std::time::Duration;
 
@@ -11,16 +12,19 @@ use tenure_host::Instant;
 pub const FIRST_ROOM: u8 = 1;
 const MOST_ROOM: u8 = 32;
 const SLOW: Duration = Duration::from_millis(250);
-/// A move takes about half as many, one after another.
+/// Loading takes under half as many, one after another.
 const ROUND_TRIPS: u32 = 24;
-/// A worker that could not receive a partition has no room for this long, so that its moves go elsewhere.
+/// A worker that could not receive a partition has no room for this long, so that its moves go elsewhere. Each failure
+/// in a row adds as much again, or a few such workers could pass a partition round among them for ever.
 const REST: Duration = Duration::from_secs(3);
+const MOST_RESTS: u32 = 5;
 /// Later moves may meet quite another load.
 const MEMORY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Default)]
 pub struct Intake {
     room: u8,
+    failures: u32,
     holds_until: Instant,
 }
 
@@ -36,11 +40,15 @@ impl Intake {
             room if took < SLOW.max(ROUND_TRIPS * round_trip) => room + 1,
             room => room / 2,
         };
-        Intake { room: room.clamp(FIRST_ROOM, MOST_ROOM), holds_until: now + MEMORY }
+        Intake { room: room.clamp(FIRST_ROOM, MOST_ROOM), failures: 0, holds_until: now + MEMORY }
     }
 
-    pub fn after_failure(now: Instant) -> Intake {
-        Intake { room: 0, holds_until: now + REST }
+    pub fn after_failure(self, now: Instant) -> Intake {
+        if self.room(now) == 0 {
+            return self;
+        }
+        let failures = MOST_RESTS.min(self.failures + 1);
+        Intake { room: 0, failures, holds_until: now + REST * failures }
     }
 }
 
@@ -69,7 +77,9 @@ mod tests {
 
     #[test]
     fn a_worker_that_fails_has_no_room_for_a_while() {
-        let intake = Intake::after_failure(Instant(0));
+        let intake = Intake::default().after_failure(Instant(0));
         assert_eq!([Instant(0), Instant(0) + REST].map(|now| intake.room(now)), [0, FIRST_ROOM]);
+        let again = intake.after_failure(Instant(0) + REST);
+        assert_eq!([2, 3].map(|rests| again.room(Instant(0) + REST * rests)), [0, FIRST_ROOM]);
     }
 }

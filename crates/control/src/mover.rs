@@ -1,6 +1,6 @@
 //! Carries out the watch's takeovers, all at once, and the plan's moves as this worker has room for them.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -24,7 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// only where the two reach different seats.
 const OFFER_LIFE: Duration = Duration::from_secs(15);
 /// A receiver whose attempts have failed for this long leaves its moves to others.
-const FUTILE: Duration = Duration::from_secs(2);
+const FUTILE: Duration = Duration::from_secs(1);
 /// A giver may accept it for this long after the plan has changed.
 const LATE_GIVER: Duration = PATIENCE.saturating_mul(2);
 /// The pause before the same move is tried again, and the most that failures stretch it to.
@@ -224,9 +224,6 @@ impl<H: Holder> Mover<H> {
 
     fn note_reception(self: &Rc<Self>, partition: PartitionId, has_arrived: bool, first_began: Instant) {
         if has_arrived {
-            self.intake.update(|intake| {
-                intake.after_arrival(first_began.elapsed(), self.shared.round_trip.get(), now())
-            });
             self.attend();
         } else if first_began.elapsed() >= FUTILE
             && self.is_planned_here(partition)
@@ -234,7 +231,7 @@ impl<H: Holder> Mover<H> {
         {
             hooks::probe("control: a receiver gave up");
             tracing::warn!(partition, "cannot receive a partition, and takes none for a while");
-            self.intake.set(Intake::after_failure(now()));
+            self.intake.update(|intake| intake.after_failure(now()));
         }
     }
 
@@ -266,12 +263,15 @@ impl<H: Holder> Mover<H> {
                 tracing::info!(partition, epoch, from_cell, from, took_ms, ?cause, "took over a partition");
             }
             Duty::Receive => {
-                let planned_at = Cell::new(now());
+                let (began, planned_at, loaded_at) = (now(), Cell::new(now()), OnceCell::new());
                 let is_wanted = || {
+                    loaded_at.get_or_init(now);
                     planned_at.update(|then| if self.is_planned_here(partition) { now() } else { then });
                     planned_at.get().elapsed() < LATE_GIVER && self.can_receive(partition)
                 };
                 let bytes = holder.receive(partition, OFFER_LIFE, is_wanted).await.map_err(text)?;
+                let took = *loaded_at.get_or_init(now) - began;
+                self.intake.update(|intake| intake.after_arrival(took, shared.round_trip.get(), now()));
                 let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
                 let mean = &mut shared.heartbeat.report.borrow_mut().bytes_per_move;
                 *mean = if *mean == 0 { bytes } else { *mean - *mean / 8 + bytes / 8 };

@@ -16,8 +16,8 @@ use crate::succession::Watch;
 use crate::succession::timing::{BEAT, SILENCE};
 
 const SEATS_A_READ: usize = 512;
-/// With each slower beat, the quickest counts as slower by one part in this many. That doubles it in a minute or so.
-const FORGETTING: u32 = 4096;
+/// With each slower beat, the quickest counts as slower by one part in this many. So it follows a pool that has become distant.
+const FORGETTING: u32 = 8;
 
 pub struct Rounds {
     shared: Rc<Shared>,

@@ -1,5 +1,6 @@
 """A cluster with more settings, for faults of its compute nodes."""
 
+import itertools
 import json
 
 from harness.checks import wait_for
@@ -55,11 +56,13 @@ class Fleet(Cluster):
         new.rename(self.seeds)
 
     def settle(self, seconds=40):
+        threads = int(dict(itertools.pairwise(self.compute_args)).get("--threads", 1))
+
         def settled():
             first, *others = [self.slots(node) for node in self.live()]
             status = self.status()
             owners = len({address for _, _, address in first})
-            enough = owners == min(len(self.live()), status["partitions"]["total"])
+            enough = owners == min(len(self.live()) * threads, status["partitions"]["total"])
             return enough and all(it == first for it in others) and status["ok"] and not status["partitions"]["moving"]
 
         return wait_for(settled, "every live node has slots, and the same map", seconds)

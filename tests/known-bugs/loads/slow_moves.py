@@ -2,6 +2,7 @@
 
 Each key has one writer, so every reply has one right value. Clients send again whatever is refused or unanswered, as
 libraries do. Right: no write is lost, out of order or applied twice, and every leaver exits 0. Errors and waits are counted.
+With `strict=1` there must be no error either, and no wait of over 5 s.
 `SETTINGS` lists the names. `spins` is the length of a slow script's loop, and `ballast` the number of keys that fill the links.
 `timeout` is redis-py's. With its default of 5 s, it sends a script again that is still queued, which then runs twice.
 """
@@ -31,6 +32,7 @@ SETTINGS = {
     "spins": "300000",
     "ballast": "0",
     "timeout": "30",
+    "strict": "0",
 }
 SCRIPT = "local n = redis.call('APPEND', KEYS[1], ARGV[1]) for i = 1, tonumber(ARGV[2]) do end return n"
 KINDS = "single", "pipeline", "any-key", "redis-py", "redis-py-pipeline"
@@ -170,18 +172,21 @@ def case(lab, _):
                 fleet.publish()
         time.sleep(float(o["gap"]))
     stop.set()
-    total = Counter()
+    total, troubles = Counter(), 0
     for _ in KINDS:
         kind, seen, longest = results.get(timeout=60)
         print(kind, dict(seen), f"longest {longest:.1f} s", flush=True)
         total += seen
+        troubles += (longest > 5) + sum(count for word, count in seen.items() if word.startswith(("error", "TRYAGAIN")))
     if ballast:
         print("ballast", seen := ballast.take())
         total["WRONG"] += len(seen["wrong"])
+        troubles += seen["failed"] + seen["slow"]
         ballast.stop()
     exits = [node.process.wait(40) for node in fleet.leaving]
     is_right = not total["WRONG"] and not any(exits) and not fleet.logged("panicked")
-    return judge(is_right, f"{dict(total)}; the leavers exited with {exits}")
+    is_right &= not (int(o["strict"]) and troubles)
+    return judge(is_right, f"{dict(total)}; {troubles} errors or long waits; the leavers exited with {exits}")
 
 
 main(case)

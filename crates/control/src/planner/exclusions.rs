@@ -7,7 +7,7 @@ use tenure_host::Instant;
 
 use crate::board::report::Report;
 use crate::plan::Workers;
-use crate::worker::{CellId, NodeId};
+use crate::worker::{CellId, NodeId, ProcessId};
 
 /// After a node has lost a partition, or failed to take one that had no owner.
 const REST: Duration = Duration::from_secs(3);
@@ -16,13 +16,14 @@ const LATER_MS: u16 = 300;
 
 #[derive(Default)]
 pub struct Exclusions {
-    failed_at: BTreeMap<NodeId, Instant>,
+    /// A failure is held against the whole process, whose nodes share a network.
+    failed_at: BTreeMap<ProcessId, Instant>,
     excluded: BTreeSet<NodeId>,
 }
 
 impl Exclusions {
     pub fn note_failure(&mut self, workers: &Workers, cell: CellId, now: Instant) {
-        self.failed_at.extend(workers.get(&cell).map(|worker| (worker.identity.node, now)));
+        self.failed_at.extend(workers.get(&cell).map(|worker| (worker.identity.process, now)));
     }
 
     pub fn review<'a>(&mut self, reports: impl Iterator<Item = &'a Report> + Clone, now: Instant) {
@@ -37,9 +38,10 @@ impl Exclusions {
                 && u64::from(report.requests_per_second) * lateness.len() as u64 > total
         };
         let is_late = |it: &Report| it.lateness_ms > usual.saturating_add(LATER_MS) && !is_overloaded(it);
-        let unfit = reports.filter(|it| it.room == 0 || is_late(it));
-        self.excluded =
-            unfit.map(|report| report.identity.node).chain(self.failed_at.keys().copied()).collect();
+        let given_up = reports.clone().filter(|it| it.room == 0).map(|it| it.identity.process);
+        let failed = BTreeSet::from_iter(given_up.chain(self.failed_at.keys().copied()));
+        let unfit = reports.filter(|it| failed.contains(&it.identity.process) || is_late(it));
+        self.excluded = unfit.map(|report| report.identity.node).collect();
     }
 
     pub fn has(&self, node: NodeId) -> bool {

@@ -38,7 +38,7 @@ pub struct Need {
     reason: Reason,
     passes_left: u32,
     members: Option<BTreeSet<CellId>>,
-    /// Members that lack their share, and have yet to be offered it.
+    /// Members that may not have their share, and have yet to take part in a levelling.
     owed: BTreeSet<CellId>,
 }
 
@@ -73,7 +73,7 @@ impl Need {
         self.level(Reason::Takeover);
     }
 
-    /// The worker has lost a partition, or could not be given one that was meant for it.
+    /// The worker has lost a partition, could not be given one that was meant for it, or has missed a levelling.
     pub fn owe(&mut self, cell: CellId) {
         self.owed.insert(cell);
     }

@@ -201,6 +201,10 @@ impl Assignments {
         let levelling =
             self.need.begin_pass(|cell| fleet.bin(cell).is_some_and(|bin| !saturated.contains(&bin)));
 
+        // One that is left out neither takes its share nor gives up its surplus.
+        let left_out = fleet.members().filter(|&cell| levelling.is_some() && fleet.bin(cell).is_none());
+        left_out.for_each(|cell| self.need.owe(cell));
+
         let idle = IDLE_LOAD * receivers.len() as f64 / self.lines.len() as f64;
         let mean = self.lines.iter().map(|line| f64::from(line.load)).sum::<f64>() / receivers.len() as f64;
         let before = Vec::from_iter(self.lines.iter().map(|line| spot(line, fleet)));

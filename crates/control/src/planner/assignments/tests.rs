@@ -139,6 +139,16 @@ fn a_receiver_that_gives_up_is_passed_over_and_gets_its_share_later() {
 }
 
 #[test]
+fn a_joiner_gets_its_share_of_a_worker_that_was_excluded_when_it_came() {
+    let mut rig = Rig::new(1);
+    rig.settle(&[Active]);
+    rig.rooms.insert(0, 0);
+    assert_eq!(rig.settle(&[Active; 2]), [64, 0]);
+    rig.rooms.clear();
+    assert_eq!(rig.settle(&[Active; 2]), [32, 32]);
+}
+
+#[test]
 fn an_unowned_partition_that_is_not_taken_is_offered_afresh() {
     let (mut rig, fleet) = (Rig::new(1), Fleet::new(&workers(&[Active]), |_| false));
     rig.assignments.note_owner(5, None, rig.now);
