@@ -122,3 +122,4 @@ Somebody who wrote no product code compared these with their forms at that commi
 | `conformance`, the nearest few | It counts pages, not pauses, and wants a fifth of a full search, where it wanted a tenth. No fault test. |
 | The audit's `collections` | Its first form filled its own pool after 80 s, in a run of three rounds on a busy machine. Every violation was an `OOM`. Its groups now last five times as long, with the same requests and faults. |
 | B138's two tests | Both were seen to fail with the exchange of directories switched off. |
+| The drill `talkative-giver`; the harness's `Fleet.settle` | Stricter: the receiver must read a last write, with no commit of its own. The harness counts threads. |

@@ -644,9 +644,17 @@ A model that wrote no product code checked each piece as it was merged, on debug
 | Pages | `bbc35fe` | Random commands beside Valkey, with a cache of 64 KiB, some in transactions and scripts | 28,408 commands | The same, but for the greatest possible stream id |
 | The same | `bbc35fe` | A backup and three restores of 21 collections, killing nodes and the tool; nine ways to delete, each beside kills; a full pool; a million members | 58 MB; 45 collections; 20 commands; 16 commands | Nothing was lost or left. Trimming or copying most of a million members exceeded a request's budget. Trimming no longer does |
 | The same; a connection's states | `bbc35fe` | The audit with collections, 4 runs; `storm`, 2 seeds; `forwarding` | 932,279 answers; 839,266 requests through 117 events; 88,750 reads | Held, but that one audit [filled its pool](changed-tests.md#changes-since-9493c1a) |
-| Pools' names | `bbc35fe` | Renamings beside a dead member, a rollback and a rival; nine commands with a wrong name | Once each | A member that was rolled back to before a renaming kept the old name after `repair` |
+| Pools' names | `bbc35fe` | Renamings beside a dead member, a rollback and a rival; nine commands with a wrong name | Once each | A member that was rolled back to before a renaming kept the old name after `repair`, which is fixed |
 | Imports of collections | `bbc35fe` | `import --follow` of 22 keys, of up to 200,000 members, under writes and kills | Every member and consumer group | The same, but for three keys over the limits, which it named |
 | Hashes and fields' deadlines | `1068d11` | Random commands beside Valkey; readers of expiring fields beside writers, through 10 faults; large hashes of `9493c1a`, migrated and restored | 44,920 commands; 44,772 pipelines; 4 hashes | Held. An old hash with a name of over 1 MiB can be read, and takes no new field |
+| Everything so far | `4dfbad1`, `1068d11` | The simulator; `storm`, 2 seeds | 571 seeds, 2,167,846 operations; 372,359 requests through 146 events | Held |
+| Earlier fixes | `c667eb1` to `bbc35fe` | The first scripts of B1 to B71 | 104, once each | 97 passed. Four stop at a `WATCH` that is rightly refused, and B56 and B57 are open. **B49 had come back** |
+| The same | `16f4f64` | The fixed bugs' slow scripts, but for B82 and B86 | 38, once each | None showed, but B49's did not finish |
+| B174 to B186 | `ee20ef5` | Their 14 first scripts, three times and once without their triggers | 56 | 12 passed each time. B176's found **a restarted node left with no keys**. B179's ends by starting a node on the expired certificate, which is now refused; the running nodes had kept the good one |
+| The fixes of those two | `5d49aea` | B176's script three times and its control; B49's | 5 | All passed. The 22 leavers failed none of 5,159 requests |
+
+Both regressions came with the new rules for moves, and passed the simulator's fresh seeds. Only the old bugs' scripts showed them, so the slow ones are worth running after any change to the planner.
+The loads were not repeated after `1068d11`. Not tried: raising the level under load, twin disks on real processes, `KEYS` and `RANDOMKEY`, torn disks, and anything at full size.
 
 ### Collections in the audit
 
