@@ -283,7 +283,11 @@ fn a_node_that_wakes_replaced_redirects_the_transaction_that_waited() {
         cluster.wait_until_all_have_slots();
         cluster.await_plan();
         let (mut wire, mut keys) = (cluster.connect(1), (0..).map(|key: u32| key.to_string()));
-        let key = keys.find(|key| cluster.connect(1).call(&format!("SET {key} 0")) == ok()).unwrap();
+        // Just after a move it also takes a write for a key of the other's, whose owner no freeze would replace.
+        let mut other = cluster.connect(0);
+        let mut is_its = |key: &str| other.named_for(key) == Some(cluster.address(1));
+        let is_written = |key: &str| cluster.connect(1).call(&format!("SET {key} 0")) == ok();
+        let key = keys.find(|key| is_its(key) && is_written(key)).unwrap();
         cluster.fleet.freeze(NodeId::Compute(1)).unwrap();
         wire.stream.write_all(&encode(&["MULTI", &format!("INCR {key}"), "EXEC"])).unwrap();
         eventually("the heir serves the key", || cluster.connect(0).call(&format!("GET {key}")) == bulk("0"));
