@@ -123,3 +123,19 @@ Somebody who wrote no product code compared these with their forms at that commi
 | The audit's `collections` | Its first form filled its own pool after 80 s, in a run of three rounds on a busy machine. Every violation was an `OOM`. Its groups now last five times as long, with the same requests and faults. |
 | B138's two tests | Both were seen to fail with the exchange of directories switched off. |
 | The drill `talkative-giver`; the harness's `Fleet.settle` | Stricter: the receiver must read a last write, with no commit of its own. The harness counts threads. |
+
+## Changes since `1068d11`
+
+A second reader, a model, compared these, up to `9638efc`, with their forms at that commit, or with their first forms. It ran none. None was deleted.
+
+| Test | Verdict |
+|---|---|
+| `given_up`, a woken node redirects a transaction | As strict: the same assertions and four tries. The other node's map must now give the key to the node that is frozen. Before, that node might only forward the key, so nobody replaced it and the promise did not apply. Its author saw that in all of 24 failures, and then 64 passes of 64. |
+| `descriptors`, a crowded compute node | As strict. The limit is the whole process's, the crowd is at the same port, and every key must still be written, now by the any-key port. The crowded thread itself must keep slots. Its own port is now asked only for the map. |
+| The audit's window with `--collections` (`4dfbad1`) | The same checks, clock and faults, and every group is read back. **Looser in load:** 4.8 groups begin a second, not 24, so a fault meets fewer new collections, and there is less to repair. Each is written for 20 s, not 4. Other audits are unchanged. |
+| The comparison with Valkey, `BITFIELD` | **Looser.** It skips any command with both `SAT` and −2^63, though the [known difference](collection-commands.md) is in `SET` of a narrow signed field. The manual does not list that difference. No fault test. |
+| The comparison with Valkey, ranges of names | **Looser.** Among different scores it skips any with `LIMIT`, now also in a small set. Among equal scores they are still compared. No fault test. |
+| The drill `unattended-losses` | Stricter: a misled planner has 24 s, not 15, in which it must not declare a loss. |
+| The collections' model store | As strict. It also drops the old pages when a head names a new collection, as trimming by copying needs. No unused page may remain. |
+| The collections' model, the simulator's hashes, `slow_moves` | Stricter: room may be short, fields have deadlines, and `strict=1` fails on errors and long waits. |
+| The drills of twins, `cli/names.rs` | The same steps and checks, in shared functions. Each has one more case. |
