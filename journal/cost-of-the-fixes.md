@@ -40,3 +40,30 @@ They also ran the commands of [B123](bugs/B123-shrinking-waits-longer.md) and [K
 |---|---|---|
 | 96 nodes become 24 | 5.4, 1.8, 4.1 | 2.0, 0.9, **6.6** |
 | 24 become 96, and four are killed | 3.9, 3.5, 4.3 | 1.1, 1.5, 1.2 |
+
+## The split, receipts, collections and the new planner
+
+Against `9493c1a`, alternately, on a 32-core EPYC with no other work: 12 compute and 4 memory nodes on 16 cores, with an outside generator that checks every answer. None was wrong.
+Each cluster was first overwritten for 4 s, and each step measured 4 s after 2 s of warming.
+
+| Thousands a second | `9493c1a` | `9638efc` |
+|---|---|---|
+| Only `SET`s | 240, 245, 180 | 247, 239, 259 |
+| Saturated, multiplexed | 2,027, 2,037, 2,028 | 2,066, 2,057, 2,538 |
+| The same step again | 2,193, 2,208, 2,294 | 2,036, 2,249, 2,604 |
+| Saturated, pooled | 481, 437, 430 | 426, 478, 532 |
+
+So neither a cost nor a gain shows. On the way, `5121cd2` was 7 to 12% slower multiplexed in each of three pairs (1,883, 2,014, 2,216 against 2,109, 2,175, 2,520).
+I blamed the split, wrongly: `b9def0d` gave 2,172 to 2,458 in four runs, and its parent 2,145 to 2,279. My next guess was slower balancing, since a second step was usually faster than the first. But so it is on `9493c1a`.
+The cause was not traced. The store's job, which the split had grown from 16 to 88 bytes, was shrunk again in between.
+
+The evening with a core for each node, at a peak of 700,000 multiplexed, holds in neither:
+
+| | `9493c1a` | `9638efc` |
+|---|---|---|
+| Windows of ten with `GET` p99 over 5 ms | 5, 6, 3 | 2, 3, 4 |
+| `GET` p99 over the run, ms | 14, 6.3, 32 | 39, 5.8, 27 |
+| Longest wait, s | 0.39, 0.51, 0.54 | 0.61, 0.52, 0.55 |
+
+No request failed in those. But an earlier run of `bbc35fe`, from which the host withheld 161 s of CPU, collapsed: 240,497 requests failed. Runs of `9493c1a` that lost 127 and 233 s did not.
+[Two likely causes](receivers-set-the-pace.md) were fixed afterwards.
