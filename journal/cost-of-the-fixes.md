@@ -67,3 +67,6 @@ The evening with a core for each node, at a peak of 700,000 multiplexed, holds i
 
 No request failed in those. But an earlier run of `bbc35fe`, from which the host withheld 161 s of CPU, collapsed: 240,497 requests failed. Runs of `9493c1a` that lost 127 and 233 s did not.
 [Two likely causes](receivers-set-the-pace.md) were fixed afterwards.
+
+To try that on purpose, each server core got a rival that spun half the time, in spells of 10 to 90 ms. Both builds then collapse alike, with 73 to 83% of requests late and no wrong answer.
+Failed requests were 8,896, 29,033 and 0 on `9493c1a`, and 45,926, 418 and 0 on `9638efc`. So this is overload, which neither sheds. It does not show whether the earlier collapse is cured.

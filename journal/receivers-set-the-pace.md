@@ -85,7 +85,7 @@ No request failed in those. The second of B49's new runs was without the zeros, 
 | The same by an independent generator, with no failure | 2.3, 2.2, 0.64 | 2.2, 1.9, 0.63 |
 | An evening at 700,000 a second: late windows | 5, 6, 2 | **9**, 2, 3 |
 
-The first new runs were while the host withheld CPU time. That evening collapsed: 240,497 requests failed, with waits of 6.4 s. The old build did not, with as much withheld. It was not traced or run again,
+The first new runs were while the host withheld CPU time. That evening collapsed: 240,497 requests failed, with waits of 6.4 s. The old build did not, with as much withheld. It was not traced ([later runs](cost-of-the-fixes.md#the-split-receipts-collections-and-the-new-planner)),
 but the first two faults below could each keep joiners from taking load.
 
 ## What it broke
