@@ -42,3 +42,8 @@ That load, for 30 s, on four nodes. One run each.
 - A thread that is short of CPU counts as short, because time in a turn includes time without a core. Forty nodes on three cores therefore still made a few moves with no event: 12 and 35 in two runs.
 - On a saturated fleet, a second step of 6 s once gave 2.9 million requests a second where the first gave 2.3. Whether M1 or M2 slows that fleet's search for its balance has not been looked into.
 - The simulator has no CPU time, so only its joins, leaves and takeovers move partitions now.
+
+## A worker that was left with nothing
+
+The audit of hot keys once waited in vain for every node to have slots. By its logs, two workers joined while the key had relays, one levelling followed, and nothing moved when the relays went.
+The logs do not say which worker had none, so the rule does not ask why: a worker with no partition, which is no relay, is owed a levelling. The unit test has the relay's case, and not that run itself.

@@ -197,6 +197,12 @@ impl Assignments {
         let unmet =
             self.lines.iter().filter_map(|line| line.goal.filter(|_| line.goal != line.placement.owner));
         unmet.filter(|&goal| fleet.bin(goal).is_none()).for_each(|goal| self.need.owe(goal));
+        // A levelling may give a worker nothing, by loads that have since gone.
+        let goals = BTreeSet::from_iter(self.lines.iter().filter_map(|line| line.goal));
+        if goals.len() < self.lines.len() {
+            let is_unused = |cell: &&CellId| !goals.contains(cell) && !base_loads.contains_key(cell);
+            receivers.iter().filter(is_unused).for_each(|&cell| self.need.owe(cell));
+        }
         let saturated = BTreeSet::from_iter(self.traffic.saturated().filter_map(|cell| fleet.bin(cell)));
         let levelling =
             self.need.begin_pass(|cell| fleet.bin(cell).is_some_and(|bin| !saturated.contains(&bin)));

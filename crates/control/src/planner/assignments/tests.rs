@@ -149,6 +149,15 @@ fn a_joiner_gets_its_share_of_a_worker_that_was_excluded_when_it_came() {
 }
 
 #[test]
+fn a_worker_that_was_given_nothing_as_a_relay_gets_its_share_afterwards() {
+    let (mut rig, fleet) = (Rig::new(1), Fleet::new(&workers(&[Active; 2]), |_| false));
+    rig.settle(&[Active]);
+    rig.assignments.note_fleet(&fleet);
+    rig.assignments.balance(&fleet, &[(1, 1e9)].into(), rig.now);
+    assert_eq!(rig.settle(&[Active; 2]), [32, 32]);
+}
+
+#[test]
 fn an_unowned_partition_that_is_not_taken_is_offered_afresh() {
     let (mut rig, fleet) = (Rig::new(1), Fleet::new(&workers(&[Active]), |_| false));
     rig.assignments.note_owner(5, None, rig.now);
