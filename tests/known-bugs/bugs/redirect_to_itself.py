@@ -12,7 +12,7 @@ import threading
 import time
 
 from bugs.scan_after_redirect import KEYS, fill, join, steps
-from harness.checks import check, judge
+from harness.checks import Failure, judge, wait_for
 from harness.cluster import Cluster
 from harness.libraries import TARGET
 from harness.protocol import owner_in
@@ -33,25 +33,37 @@ for key in map(str.strip, sys.stdin):
 """
 
 
+def lose_and_regain_a_key(lab, cluster, control):
+    """A leaver's slots may go to any node. So this starts over, with a new program, until the key returns to the lister."""
+    for _ in range(20):
+        keys = cluster.keys_on(lister := fill(cluster), 300)
+        command = sys.executable, "-c", PROGRAM, str(LIBRARY), *map(str, lister.address)
+        step = steps(program := lab.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        step(keys[0])
+        joiner, taken = join(cluster, keys)
+        if taken and not control:
+            step(taken[0])
+        joiner.signal(signal.SIGTERM)
+        time.sleep(2)
+        wait_for(lambda node=joiner: not node.running(), "the leaver has gone", 30)
+        cluster.compute.remove(joiner)
+        if taken and owner_in(cluster.slots(lister), taken[0]) == lister.address:
+            return program, step, taken[0]
+        program.kill()
+        cluster.settle()
+    raise Failure("the key always went to another node")
+
+
 def case(lab, control):
     if not LIBRARY.exists():
         subprocess.run([sys.executable, "-m", "pip", "install", "-q", "--target", LIBRARY, "redis==4.6.0"], check=True)
     pauses = "--paused" in sys.argv
     cluster = Cluster(lab, compute=1) if pauses or "--alone" in sys.argv else Cluster(lab)
-    keys = cluster.keys_on(lister := fill(cluster), 300)
-    command = sys.executable, "-c", PROGRAM, str(LIBRARY), *map(str, lister.address)
-    step = steps(program := lab.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
-    step(keys[0])
-    joiner, taken = join(cluster, keys)
-    if not control:
-        step(taken[0])
-    joiner.signal(signal.SIGTERM)
-    time.sleep(2)
-    check(owner_in(cluster.slots(lister), taken[0]) == lister.address, "the key went to another node")
+    program, step, key = lose_and_regain_a_key(lab, cluster, control)
     if pauses:
         threading.Timer(0.05, program.send_signal, [signal.SIGSTOP]).start()
         threading.Timer(0.55, program.send_signal, [signal.SIGCONT]).start()
-    step(taken[0])
+    step(key)
     scans = [step() for _ in range(3)]
     return judge(all(isinstance(scan, str) or scan == KEYS for scan in scans), f"scans of {KEYS} keys gave {scans}")
 
