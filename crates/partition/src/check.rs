@@ -267,8 +267,9 @@ async fn verify(
     invalid: &mut Option<Location>,
 ) -> Result<Verified, Error> {
     if depth == Depth::Whole && segments.pool.layout().copies > 1 {
+        segments.prefers_second_copies.set(Some(false));
         verify_once(segments, id, root, depth, invalid).await?;
-        segments.prefers_second_copies.set(true);
+        segments.prefers_second_copies.set(Some(true));
     }
     verify_once(segments, id, root, depth, invalid).await
 }
@@ -286,7 +287,9 @@ async fn verify_once(
     let entries = verify_pages(segments, &recovery).await?;
     let logged = Inherited::new(replay.committed());
     let heads = verify_records(segments, &recovery, &entries, (&replay, &logged), depth, invalid).await?;
-    if depth == Depth::Whole && (segments.prefers_second_copies.get() || segments.pool.layout().copies == 1) {
+    if depth == Depth::Whole
+        && (segments.prefers_second_copies.get() == Some(true) || segments.pool.layout().copies == 1)
+    {
         let segments = Segments::new(segments.pool.clone());
         let contents =
             Contents { segments, recovery: &recovery, entries: &entries, replay: &replay, logged: &logged };

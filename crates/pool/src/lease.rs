@@ -22,7 +22,7 @@ use tenure_host::{Instant, Signal, hooks, latest_reading, spawn, timeout};
 use tenure_verbs::{Link, LinkLost, Read};
 
 use crate::member::Member;
-use crate::{Health, Lane, MemberId, Pool, PoolError, STAMP_BYTES};
+use crate::{Drawbacks, Health, Lane, MemberId, Pool, PoolError, STAMP_BYTES};
 
 /// How long a caller waits for a claim.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -118,10 +118,22 @@ impl Lease {
         self.confirmed.get() >= moment
     }
 
+    /// Of asking for such a read.
+    #[inline]
+    pub fn drawbacks(&self, moment: Moment) -> Drawbacks {
+        let drawbacks = self.member.drawbacks();
+        if self.was_asked(moment) { drawbacks.once_asked() } else { drawbacks }
+    }
+
+    #[inline]
+    pub fn was_asked(&self, moment: Moment) -> bool {
+        self.asked.get() >= moment
+    }
+
     /// Sees to it that such a read is on its way. False if none can be sent.
     #[inline]
     pub fn ask(&self, moment: Moment) -> bool {
-        self.asked.get() >= moment || self.look()
+        self.was_asked(moment) || self.look()
     }
 
     fn look(&self) -> bool {

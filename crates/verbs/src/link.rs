@@ -111,6 +111,12 @@ impl Link {
         self.0.connection.window.is_open()
     }
 
+    /// Whether a verb would join a frame that is leaving anyway.
+    #[inline]
+    pub fn is_filling_frame(&self) -> bool {
+        self.0.connection.is_filling_frame.get()
+    }
+
     /// For readers whose number has no bound. Resolves when there is room for a read, or the link is lost.
     /// Turns go to whoever `began` first, so work that takes several reads waits only once.
     pub async fn turn_to_read(&self, began: Instant) {

@@ -236,7 +236,12 @@ impl Authority {
             return true;
         }
         let is_sound = |lease: &&Rc<Lease>| lease.health() == Health::Sound;
-        let asked = confirmers.iter().filter(is_sound).filter(|lease| lease.ask(moment)).take(needed).count();
+        if confirmers.iter().filter(|lease| lease.was_asked(moment)).filter(is_sound).count() >= needed {
+            return false;
+        }
+        let mut sound: SmallVec<[_; 3]> = confirmers.iter().filter(is_sound).collect();
+        sound.sort_by_key(|lease| lease.drawbacks(moment));
+        let asked = sound.iter().filter(|lease| lease.ask(moment)).take(needed).count();
         if asked < needed {
             confirmers.iter().for_each(|lease| _ = lease.ask(moment));
         }

@@ -36,8 +36,8 @@ pub(crate) struct Segments {
     pub pool: Pool,
     pub geometry: Geometry,
     pub counters: Counters,
-    /// For a check that reads everything twice.
-    pub prefers_second_copies: Cell<bool>,
+    /// Set by a check that reads everything twice. Then only a copy's health overrules the choice.
+    pub prefers_second_copies: Cell<Option<bool>>,
     pub bad_copies: BadCopies,
 }
 

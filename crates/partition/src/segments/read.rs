@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{Either, select, try_join_all};
 use tenure_host::{Instant, hooks, timeout};
-use tenure_pool::{Health, Lane, PartitionId, SECOND_CHOICE_AFTER};
+use tenure_pool::{Drawbacks, Lane, PartitionId, SECOND_CHOICE_AFTER};
 use tenure_verbs::{Link, Read};
 
 use super::Segments;
@@ -62,12 +62,15 @@ impl Segments {
         segment: Segment,
     ) -> (SegmentCopy, Option<SegmentCopy>) {
         let &[first, second] = segment.copies() else { return (segment.copies()[0], None) };
-        let (first, second) =
-            if self.prefers_second_copies.get() { (second, first) } else { (first, second) };
+        let prefers_second = self.prefers_second_copies.get();
+        let (first, second) = if prefers_second == Some(true) { (second, first) } else { (first, second) };
         let bad = self.bad_copies.find(partition, segment);
-        let drawbacks = |copy: SegmentCopy| (bad == Some(copy.member), self.pool.health(copy.member));
-        let is_first_best =
-            drawbacks(first) == (false, Health::Sound) || drawbacks(first) <= drawbacks(second);
+        let drawbacks = |copy: SegmentCopy| {
+            let all = self.pool.drawbacks(copy.member);
+            (bad == Some(copy.member), if prefers_second.is_some() { all.of_health_alone() } else { all })
+        };
+        let of_first = drawbacks(first);
+        let is_first_best = of_first == (false, Drawbacks::NONE) || of_first <= drawbacks(second);
         if is_first_best { (first, Some(second)) } else { (second, Some(first)) }
     }
 

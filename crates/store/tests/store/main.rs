@@ -6,6 +6,7 @@ mod counters;
 mod damage;
 mod fairness;
 mod floods;
+mod frames;
 mod losses;
 mod pages;
 mod patience;

@@ -48,6 +48,8 @@ pub struct Connection {
     pub traffic: Rc<Traffic>,
     pub synced_count: Cell<u64>,
     pub window: Window,
+    /// Not while the socket is too full to take the last one.
+    pub is_filling_frame: Cell<bool>,
     slots: RefCell<Slab<Slot>>,
     inbox: RefCell<Inbox>,
     outbox: RefCell<Outbox>,
@@ -148,6 +150,7 @@ impl Connection {
         self.traffic.verbs.update(|count| count + 1);
         let mut outbox = self.outbox.borrow_mut();
         if outbox.is_empty() {
+            self.is_filling_frame.set(true);
             self.queued.notify();
         }
         outbox.copy(request.as_bytes());
@@ -186,6 +189,7 @@ impl Connection {
                 select(pin!(self.released.notified()), tenure_host::sleep_until(deadline)).await;
             }
             tenure_host::end_of_turn().await;
+            self.is_filling_frame.set(false);
             self.held_until.set(self.outbox_has_reads.take().then(|| tenure_host::now() + LONGEST_HOLD));
             self.traffic.round_trips.update(|count| count + 1);
             while !self.outbox.borrow().is_empty() {
