@@ -28,6 +28,8 @@ pub(crate) struct Batch<O> {
     pub jobs: Vec<Job<O>>,
     /// For what costly jobs have left here.
     pub charges: Vec<Charge>,
+    /// The hashes of the keys that it deletes because they have expired.
+    pub expired: FxHashSet<u64>,
     /// Every (session, key) among the jobs, hashed. A collision only makes a job wait needlessly.
     involved: FxHashSet<u64>,
 }
@@ -43,6 +45,7 @@ impl<O> Default for Batch<O> {
             origin: None,
             jobs: Vec::new(),
             charges: Vec::new(),
+            expired: FxHashSet::default(),
             involved: FxHashSet::default(),
         }
     }
@@ -104,6 +107,7 @@ impl<O: Operation> Batch<O> {
         (self.bytes, self.has_puts, self.has_pages) = (0, false, false);
         self.origin = None;
         self.charges.clear();
+        self.expired.clear();
     }
 
     /// Empties the batch.

@@ -89,6 +89,7 @@ impl<O: Operation> Ownership<O> {
 
     /// S13: the append vouches for the jobs that came before it was sent. Those that came later need a confirmation.
     fn acknowledge(self: &Rc<Self>, partition: &Partition) {
+        self.tell_observer(&self.queues.borrow().flying);
         let mut vouched = Finished::new();
         self.take_sent(&mut vouched);
         {

@@ -18,6 +18,7 @@
 //!
 //! A write that names its sender leaves its reply in the same batch, and gets that if it is sent again (`receipts`).
 //! An operation may also use the pages of the collections under its keys (`pages`).
+//! An [`Observer`] hears of each key that is saved.
 
 mod attempt;
 mod batch;
@@ -38,6 +39,7 @@ mod listing;
 mod loads;
 mod meter;
 mod moves;
+mod observer;
 mod operation;
 mod outlet;
 mod ownership;
@@ -56,6 +58,7 @@ pub use clock::{Clock, Time};
 pub use keys::{Entry, Keys};
 pub use meter::{BUDGET_BYTES, BUDGET_TIME};
 pub use moves::MoveError;
+pub use observer::Observer;
 pub use operation::{Access, Operation, Outcome, Refusal, ScanError};
 pub use outlet::{FREE_REPLY_BYTES, Length, Outlet};
 pub use receipts::{RECEIPT_LIFE, Receipt, Sending};

@@ -16,7 +16,7 @@ use crate::loads::{LOOKUPS_AT_ONCE, Loads};
 use crate::pages::Paging;
 use crate::receipts::Receipts;
 use crate::store::{Inner, Shared};
-use crate::{Operation, Outcome, Standing};
+use crate::{Observer, Operation, Outcome, Standing};
 
 const USUAL_FINISHED: usize = 16;
 
@@ -34,6 +34,7 @@ pub(crate) struct Ownership<O> {
     pub partition: OnceCell<Result<Rc<Partition>, Error>>,
     pub queues: RefCell<Queues<O>>,
     pub paging: OnceCell<Paging>,
+    pub observer: RefCell<Option<Rc<dyn Observer>>>,
     pub requests: Cell<u64>,
     /// How many listings of its keys have begun.
     pub listings: Cell<u64>,
@@ -147,6 +148,7 @@ impl<O: Operation> Ownership<O> {
             partition: OnceCell::new(),
             queues: queues.into(),
             paging: OnceCell::new(),
+            observer: RefCell::default(),
             requests: Cell::new(0),
             listings: Cell::new(0),
             pool_work: Cell::new(0),

@@ -115,7 +115,11 @@ impl<O: Operation> Ownership<O> {
             }
             match std::mem::replace(change, Change::None) {
                 Change::None => {}
-                Change::Expired | Change::Deleted => queues.staged.write(hash, job.work.key(number), None),
+                Change::Expired => {
+                    queues.staged.expired.insert(hash.full);
+                    queues.staged.write(hash, job.work.key(number), None);
+                }
+                Change::Deleted => queues.staged.write(hash, job.work.key(number), None),
                 Change::Put(value) => queues.staged.write(hash, job.work.key(number), Some(value)),
             }
         }
