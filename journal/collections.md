@@ -121,8 +121,7 @@ A sorted set of five million took 210 s to fill, a thousand members at a time. C
 ## A full pool
 
 Removing a tenth of 200,000 members, all over a set, made it a tenth *larger*: every removal was waiting in a buffer. In a pool that one set had filled, that used up the reserve after about 5,000 of 285,000 members.
-T9 keeps the growth under 1%. But each removal then makes a whole leaf garbage, thinly spread, and the cleaner passes over segments that are over 93% live. In 2 of about 20 runs the removals still came to a stop (`experiments/scattered-removals.patch`). `DEL` still worked, both times that it was tried in that state.
-The cure is probably in the partition: such writes should leave part of the reserve to plain deletes, and the cleaner should take thin garbage when they wait.
+T9 keeps the growth under 1%. But each removal then makes a whole leaf garbage, thinly spread, and the cleaner passes over segments that are over 93% live. In 2 of about 20 runs the removals still came to a stop, [until T10](bugs/scattered-removals-stall.md).
 
 ## Backups
 

@@ -2,7 +2,8 @@
 
 use bytes::{Bytes, BytesMut};
 use tenure_collections::{Error, PageId, Pages, Shape, Update};
-use tenure_commands::{Entry, Keyspace};
+use tenure_commands::{Entry, Keyspace, may_have_field_deadlines};
+use tenure_host::hooks;
 use tenure_store::Keys;
 
 pub fn seed() -> u64 {
@@ -45,6 +46,9 @@ impl Keyspace for StoreKeys<'_, '_> {
     }
 
     fn put_collection(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, update: Update) {
+        if hooks::sabotaged("S11.field") && may_have_field_deadlines(kind) && update.only_removes {
+            return;
+        }
         update.pages.into_iter().for_each(|(id, page)| self.keys.put_page(id, page));
         if update.only_removes {
             self.keys.shrink(key, kind, deadline_ms, update.head);
@@ -66,7 +70,7 @@ impl Keyspace for StoreKeys<'_, '_> {
     }
 
     fn random(&self) -> u64 {
-        seed()
+        self.keys.random()
     }
 
     fn must_stop(&mut self, held_bytes: usize) -> bool {

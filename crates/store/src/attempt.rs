@@ -128,6 +128,7 @@ impl<O: Operation> Run<O> {
             pending: Some([staged, flying]),
             pinned: Some(&held.pinned),
             values: &cache.values,
+            serial: lines.job(self.position).serial,
         };
         let mut keys = Keys {
             stored,

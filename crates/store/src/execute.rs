@@ -133,7 +133,8 @@ impl<O: Operation> Ownership<O> {
         let precedes = stored.iter().any(|stored| stored.identity.is_none());
         let pending =
             (!precedes || hooks::sabotaged("S19.pending")).then_some([&queues.staged, &queues.flying]);
-        let shelf = Shelf { ownership: self, pending, pinned: None, values: cached.values };
+        let shelf =
+            Shelf { ownership: self, pending, pinned: None, values: cached.values, serial: job.serial };
         let mut keys = Keys {
             stored,
             changes,

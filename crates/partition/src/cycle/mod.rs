@@ -9,6 +9,7 @@
 //! Appends and lookups go on meanwhile. Until the root changes, nothing that a cycle wrote counts (S7).
 
 mod allowance;
+mod debt;
 mod losses;
 mod packing;
 mod publish;
@@ -48,6 +49,8 @@ pub(crate) struct Cleaner {
     /// Or when the partition arrived.
     ended_at: Instant,
     allowance: Allowance,
+    /// T10: the garbage that is still to be cleaned at any price.
+    debt_bytes: usize,
     failure: Option<Error>,
     /// The cycle before failed in the same way.
     failed_again: bool,
@@ -69,6 +72,7 @@ impl Default for Cleaner {
             checks: Checks::default(),
             ended_at: now(),
             allowance: Allowance::default(),
+            debt_bytes: 0,
             failure: None,
             failed_again: false,
             left_victims: false,
@@ -161,7 +165,8 @@ impl Partition {
             }
             let survivors = self.copy_survivors(&snapshot, &mut draft).await?;
             copied = survivors.moved.iter().map(|(from, _)| from.length() as u64).sum();
-            self.publish_checkpoint(&snapshot, draft, survivors).await
+            let garbage_bytes = survivors.garbage_bytes;
+            self.publish_checkpoint(&snapshot, draft, survivors).await.inspect(|()| self.repay(garbage_bytes))
         };
         let outcome = outcome.await;
         if is_repair {

@@ -28,6 +28,8 @@ pub(super) struct Survivors {
     /// The draft's row for each run of the spool. The rows of unclaimed segments name no segment yet.
     pub slots: Vec<u32>,
     pub moved: Vec<(Pointer, Pointer)>,
+    /// Of their victims.
+    pub garbage_bytes: usize,
 }
 
 impl Partition {
@@ -70,6 +72,7 @@ impl Partition {
             pair,
             slots: Vec::new(),
             moved: Vec::new(),
+            garbage_bytes: victims.garbage_bytes,
         };
 
         let live = live_records(draft, &victims.slots).await;

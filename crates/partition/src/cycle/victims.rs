@@ -126,6 +126,7 @@ impl Partition {
     fn rank(&self, table: &[Holding], clock: u32, open_log: Option<Segment>) -> Vec<(f32, u32, bool)> {
         let size = self.segments().geometry.segment_bytes;
         let (cleaner, ceiling) = (self.cleaner.borrow(), self.live_ceiling());
+        let debtors_ceiling = self.debtors_ceiling();
         let mut bars = SmallVec::<[(Members, Option<(f32, bool)>); 3]>::new();
         let (mut worthy, may_repair) = (Vec::new(), self.site.may_repair());
         for (holding, slot) in table.iter().zip(0u32..) {
@@ -152,6 +153,10 @@ impl Partition {
             let worth = weight * (1.0 - live) / live / bar;
             if worth >= 1.0 && live <= ceiling {
                 worthy.push((worth, slot, starved));
+            } else if starved && debtors_ceiling.is_some_and(|ceiling| live <= ceiling) {
+                hooks::probe("cycle: thin garbage was worth cleaning, to repay the reserve");
+                // After all the others, and by garbage alone: an old segment that is nearly full frees nothing.
+                worthy.push((1.0 - live, slot, starved));
             } else if hooks::provoke("cycle: any victim") {
                 worthy.push((BARGAIN, slot, starved));
             }

@@ -122,6 +122,9 @@ impl Partition {
             !attempt.is_in_doubt || matches!(saved, Ok(_) | Err(Error::InDoubt)),
             "S3: a batch that an heir may find is not reported as refused"
         );
+        if purpose == Purpose::Relief {
+            self.note_borrowing(writes, saved.as_ref().is_err_and(Error::is_lack_of_room));
+        }
         let (steps, encoded, _linked) = saved?;
         let is_relief = purpose != Purpose::Puts
             && (purpose == Purpose::Relief || writes.iter().all(|write| write.value.is_none()));

@@ -57,6 +57,8 @@ pub(crate) trait FindPage {
     /// `None` if it must be loaded.
     fn find(&self, key: Key) -> Option<Page<'_>>;
     fn is_short_of_room(&self) -> bool;
+    /// The job's random number of this ordinal.
+    fn draw(&self, ordinal: u64) -> u64;
 }
 
 /// Where one execution, or one slice of it, finds pages.
@@ -66,12 +68,20 @@ pub(crate) struct Shelf<'a, O> {
     pub pending: Option<[&'a Batch<O>; 2]>,
     pub pinned: Option<&'a Pinned>,
     pub values: &'a Values,
+    /// The job's.
+    pub serial: u64,
 }
 
 impl<O: Operation> FindPage for Shelf<'_, O> {
     fn is_short_of_room(&self) -> bool {
         let site = &self.ownership.shared.site;
         site.is_full() || site.is_tight()
+    }
+
+    fn draw(&self, ordinal: u64) -> u64 {
+        let serial = if hooks::sabotaged("T11") { tenure_host::random() as u64 } else { self.serial };
+        let salt = self.ownership.paging().salt();
+        self.ownership.shared.site.hash([salt, serial, ordinal].map(u64::to_le_bytes).as_flattened()).full
     }
 
     fn find(&self, key: Key) -> Option<Page<'_>> {
@@ -114,6 +124,7 @@ pub(crate) struct PageWork {
 struct Notes {
     missed: Vec<Key>,
     new_collections: Vec<u64>,
+    draws: u64,
 }
 
 impl PageWork {
@@ -175,6 +186,14 @@ impl Keys<'_> {
     /// Whether the pool is full, or nearly so.
     pub fn is_short_of_room(&self) -> bool {
         self.shelf.is_short_of_room()
+    }
+
+    /// T11: every execution of one operation gets the same series. One that chose afresh after it had missed a page would
+    /// favour the members that are cached.
+    pub fn random(&self) -> u64 {
+        let draws = &mut self.pages.notes().draws;
+        *draws += 1;
+        self.shelf.draw(*draws)
     }
 
     /// An id for a collection that is to get pages.

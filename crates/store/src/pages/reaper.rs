@@ -6,7 +6,7 @@
 //! Numbers are never taken back. So a batch that is undone leaves a gap, and the stored range may start too early. Both only
 //! show the reaper a grave that is absent.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -33,6 +33,7 @@ pub(crate) struct Paging {
     may_have_pages: Cell<bool>,
     /// `None` until it has been read.
     graves: RefCell<Option<Range<u64>>>,
+    salt: OnceCell<u64>,
 }
 
 fn grave_key(number: u64) -> Key {
@@ -43,6 +44,11 @@ impl Paging {
     #[inline]
     pub fn may_have_pages(&self) -> bool {
         self.may_have_pages.get()
+    }
+
+    /// For its jobs' random numbers.
+    pub(super) fn salt(&self) -> u64 {
+        *self.salt.get_or_init(|| tenure_host::random() as u64)
     }
 
     pub fn note_pages(&self) {
@@ -92,7 +98,8 @@ impl<O: Operation> Ownership<O> {
         self.paging.get_or_init(|| {
             let may_have_pages = self.fenced().expect("it has served").may_have_hidden_keys();
             let must_read = may_have_pages && !hooks::sabotaged("S19.graves");
-            Paging { may_have_pages: may_have_pages.into(), graves: (!must_read).then_some(0..0).into() }
+            let graves = (!must_read).then_some(0..0).into();
+            Paging { may_have_pages: may_have_pages.into(), graves, salt: OnceCell::new() }
         })
     }
 

@@ -198,3 +198,25 @@ fn collections_shrink_in_a_full_pool_and_give_their_room_back() {
     }
     assert_sound(&cluster);
 }
+
+/// Removals that only waited in buffers would take nearly as much room again as their members.
+#[test]
+fn a_full_pool_takes_removals_from_all_over_a_set() {
+    let cluster = cluster_of(24 << 20);
+    let (mut ours, member) = (cluster.connect(), |number| format!("{number:0>100}"));
+    let mut is_added = |&first: &u32| {
+        insist(&mut ours, &many("SADD set", first..first + 5000, member)).as_integer().is_some()
+    };
+    let count = (0..).step_by(5000).find(|first| !is_added(first)).unwrap();
+    let mut filler = (0..).map(|number| insist(&mut ours, &format!("SET {number} {}", "x".repeat(20_000))));
+    assert!(
+        matches!(filler.find(|answer| answer.as_text() != Some("OK")), Some(Value::Error(text)) if text.starts_with(b"OOM"))
+    );
+    for first in (0..count / 4).step_by(20) {
+        assert_eq!(
+            insist(&mut ours, &many("SREM set", first..first + 20, member)),
+            Value::Integer(20),
+            "{first}"
+        );
+    }
+}

@@ -127,3 +127,26 @@ pub async fn set_deadlines_after_a_pause(cluster: &Rc<Cluster>) -> Result<(), St
     pause().await;
     script.expect_keys(0, "after a pause that outlasted their deadline").await
 }
+
+/// A field is seen to have expired. Then its owner dies, and every clock goes back to before its deadline.
+pub async fn keep_fields_expired(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let (mut script, dice) = (Script::start(cluster).await?, &cluster.world.dice);
+    // Enough for the hash to have pages, or not.
+    for number in 0..dice.pick(&[1, 80]) {
+        script.call(&format!("HSET {{a}}1 lasting:{number} value")).await?;
+    }
+    script.call("HSETEX {a}1 PX 500 FIELDS 1 brief value").await?;
+    sleep(MARGIN).await;
+    let question = dice.pick(&["HGET {a}1 brief", "HEXISTS {a}1 brief", "HLEN {a}1", "HKEYS {a}1"]);
+    let seen = script.call(question).await?;
+    cluster.compute_nodes()[0].process.kill(&cluster.world, Death::Kill);
+    cluster.start_compute_node(None);
+    let memory = cluster.memory_nodes().into_iter().filter_map(|node| node.process.borrow().clone());
+    for process in memory.chain([cluster.compute_nodes()[0].process.clone()]) {
+        process.clock.wall_skew_ms.set(-HOUR_MS);
+    }
+    match (script.call(question).await?, script.call("HGET {a}1 brief").await?) {
+        (again, Value::Null) if again == seen => Ok(()),
+        found => Err(format!("a field that had expired came back: {found:?}")),
+    }
+}

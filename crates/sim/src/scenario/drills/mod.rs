@@ -120,6 +120,8 @@ pub enum Drill {
     LargeIndex,
     /// A drill: a full pool loses a memory node, and every partition deletes a little
     ManySmallDeletes,
+    /// A drill: values shrink all over a full pool, which leaves little garbage in any segment
+    ScatteredShrinking,
     /// A drill: a member loses a write before any check has covered it
     UncheckedNewcomer,
     /// A drill: a restarted member begins to lag while its copies are being checked
@@ -162,6 +164,8 @@ pub enum Drill {
     FewClocks,
     /// A drill: a compute node's clocks stand still through a pause
     StoppedClock,
+    /// A drill: all clocks go back after a field of a hash was seen to have expired
+    ExpiredField,
 }
 
 impl Drill {
@@ -178,6 +182,7 @@ impl Drill {
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
             NewerSeats => None,
+            ExpiredField => None,
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove => Some(2),
             LaggingCheck | StoppedInADrain => Some(2),
             LargeIndex | SharedNames | Repeats | Pages | Merges => None,
@@ -215,14 +220,17 @@ impl Drill {
             Drill::CutFrees => (stranding::SEGMENTS, 1),
             Drill::SweptCheckpoint | Drill::MissedByOne | Drill::StoppedInADrain => (SEGMENTS, 2),
             Drill::LargeIndex => (reserves::LARGE_INDEX_SEGMENTS, 4),
+            Drill::ScatteredShrinking => (reserves::SCATTERED_SEGMENTS, 1),
             Drill::ManySmallDeletes => (reserves::MANY_PARTITIONS_SEGMENTS, reserves::MANY_PARTITIONS),
             _ => (SEGMENTS, 1),
         };
-        setup.member_bytes = FIXED_BYTES + u64::from(segments * SEGMENT_BYTES);
+        // There each value must be a small part of a segment.
+        let segment_bytes = SEGMENT_BYTES * if self == Drill::ScatteredShrinking { 8 } else { 1 };
+        setup.member_bytes = FIXED_BYTES + u64::from(segments * segment_bytes);
         setup.pool.partitions = Some(partitions);
         setup.pool.hash_bits.take_if(|_| self == Drill::LargeIndex);
-        setup.pool.segment_bytes = Some(SEGMENT_BYTES);
-        if matches!(self, Drill::WrongClock | Drill::FewClocks | Drill::StoppedClock) {
+        setup.pool.segment_bytes = Some(segment_bytes);
+        if matches!(self, Drill::WrongClock | Drill::FewClocks | Drill::StoppedClock | Drill::ExpiredField) {
             setup.wall_skew_ms = 0;
         }
     }
@@ -271,6 +279,7 @@ impl Drill {
             Drill::NoRoomAfterACut => told(room::no_room_after_a_cut(cluster).await),
             Drill::LargeIndex => reserves::large_index(cluster).await,
             Drill::ManySmallDeletes => cluster.cast(&Cues::default(), reserves::many_small_deletes).await,
+            Drill::ScatteredShrinking => reserves::scattered_shrinking(cluster).await,
             Drill::RefusedByOne => told(runs::refused_by_one(cluster).await),
             Drill::DeposedWriter => {
                 duet(cluster, owners::write_until_refused, owners::take_over_slowly).await
@@ -288,6 +297,7 @@ impl Drill {
             Drill::WrongClock => clocks::outvote_a_wrong_clock(cluster).await,
             Drill::FewClocks => clocks::keep_keys_in_doubt(cluster).await,
             Drill::StoppedClock => clocks::set_deadlines_after_a_pause(cluster).await,
+            Drill::ExpiredField => clocks::keep_fields_expired(cluster).await,
             Drill::TwoLosses => losses::two_losses(cluster).await,
             Drill::RottenRecords => cluster.cast(&Cues::default(), rot::own_rotten_records).await,
             Drill::SharedNames => hidden::share_names(cluster).await,

@@ -48,6 +48,8 @@ struct Step {
     session: u64,
     /// Of its last execution.
     verdict: Result<(), String>,
+    /// T11: the random numbers of its first execution.
+    drawn: Option<[u64; 2]>,
     tally: Rc<Tally>,
 }
 
@@ -146,6 +148,14 @@ impl Operation for Step {
                 Ok(self.action == Action::Rename || self.keys[0] == self.keys[1])
             }
         };
+        // A slice goes on where the last one stopped, in the series too.
+        if self.action != Action::ReadInSlices {
+            let drawn = [keys.random(), keys.random()];
+            if *self.drawn.get_or_insert(drawn) != drawn || drawn[0] == drawn[1] {
+                self.verdict = Err(format!("{:?} drew {:?}, and then {drawn:?}", self.action, self.drawn));
+                return;
+            }
+        }
         self.verdict =
             if is_right == Ok(true) { Ok(()) } else { Err(format!("{:?} gave {is_right:?}", self.action)) };
     }
@@ -165,8 +175,14 @@ impl Operation for Step {
 impl Tally {
     fn submit(self: &Rc<Self>, owner: &Server<Step>, action: Action, keys: [u8; 2], session: u64) {
         self.unfinished.update(|count| count + 1);
-        let step =
-            Step { action, keys: keys.map(|key| [key]), session, verdict: Ok(()), tally: self.clone() };
+        let step = Step {
+            action,
+            keys: keys.map(|key| [key]),
+            session,
+            verdict: Ok(()),
+            drawn: None,
+            tally: self.clone(),
+        };
         drop(owner.order(async |store| store.submit(0, step)));
     }
 

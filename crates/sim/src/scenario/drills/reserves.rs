@@ -1,6 +1,6 @@
 //! S10: drills in which a pool is filled to the last segment, changes hands, and must take deletes.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -21,6 +21,7 @@ use crate::world::Death;
 pub const LARGE_INDEX_SEGMENTS: u32 = 200;
 pub const MANY_PARTITIONS: u32 = 32;
 pub const MANY_PARTITIONS_SEGMENTS: u32 = 800;
+pub const SCATTERED_SEGMENTS: u32 = 400;
 /// Puts that have been refused for this long have met a full pool.
 const FULL_AFTER: Duration = Duration::from_secs(2);
 const TINY_AT_ONCE: u32 = 80;
@@ -42,6 +43,13 @@ impl Actor {
         select(pin!(work(&owned)), pin!(keeping)).await.factor_first().0
     }
 
+    fn writes(&self, keys: Range<u32>, value: Option<&'static [u8]>) -> Vec<Write> {
+        let value = value.map(|bytes| Value { kind: 0, deadline_ms: None, bytes: Bytes::from_static(bytes) });
+        let write =
+            |key: [u8; 4]| Write { key: key[..].into(), hash: self.site.hash(&key), value: value.clone() };
+        keys.map(u32::to_le_bytes).map(write).collect()
+    }
+
     /// One batch, which deletes if there is no `value`.
     async fn insist(
         &self,
@@ -49,10 +57,7 @@ impl Actor {
         (keys, value): (Range<u32>, Option<&'static [u8]>),
         patience: Duration,
     ) -> Result<(), Error> {
-        let value = value.map(|bytes| Value { kind: 0, deadline_ms: None, bytes: Bytes::from_static(bytes) });
-        let write =
-            |key: [u8; 4]| Write { key: key[..].into(), hash: self.site.hash(&key), value: value.clone() };
-        let (writes, deadline) = (Vec::from_iter(keys.map(u32::to_le_bytes).map(write)), now() + patience);
+        let (writes, deadline) = (self.writes(keys, value), now() + patience);
         loop {
             match partition.append(&writes, patience, |_| false).await {
                 Err(_) if now() < deadline => sleep(Duration::from_millis(50)).await,
@@ -68,6 +73,17 @@ impl Actor {
             keys += at_once;
         }
         keys
+    }
+
+    async fn shrink(&self, partition: &Rc<Partition>, key: u32, value: &'static [u8]) -> Outcome {
+        let (writes, deadline) = (self.writes(key..key + 1, Some(value)), now() + SERVICE_DEADLINE);
+        while let Err(error) = partition.append_as(false, &writes, SERVICE_DEADLINE, |_| false).await {
+            if now() >= deadline {
+                return Err(format!("a full pool refused to shrink {key}: {error}").into());
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+        Ok(())
     }
 
     async fn delete(&self, partition: &Rc<Partition>, keys: Range<u32>) -> Outcome {
@@ -126,4 +142,30 @@ pub async fn many_small_deletes(owner: Actor) -> Outcome {
         Ok(())
     };
     owner.own_all(work).await
+}
+
+/// T10: values shrink a little, one in each segment, until they have taken the reserve's room several times over.
+pub async fn scattered_shrinking(cluster: &Rc<Cluster>) -> Result<(), String> {
+    const VALUE: [u8; 700] = [7; 700];
+    const SHRUNK_BY_EACH_OWNER: u32 = 600;
+    /// As many as a segment holds.
+    const STRIDE: u32 = 45;
+    let keys = Rc::new(Cell::new(0));
+    for first in [0, SHRUNK_BY_EACH_OWNER] {
+        let keys = keys.clone();
+        let shrink = async move |owner: Actor| {
+            let work = async |owned: &[Rc<Partition>]| {
+                if first == 0 {
+                    keys.set(owner.fill(&owned[0], 20, &VALUE).await);
+                }
+                for key in (first..first + SHRUNK_BY_EACH_OWNER).map(|step| step * STRIDE % keys.get()) {
+                    owner.shrink(&owned[0], key, &VALUE[8..]).await?;
+                }
+                Ok(())
+            };
+            owner.own_all(work).await
+        };
+        cluster.cast(&Cues::default(), shrink).await?;
+    }
+    Ok(())
 }
