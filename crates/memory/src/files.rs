@@ -24,8 +24,10 @@ use self::threads::Threads;
 use crate::{Area, Disk, Error, Extent, Pages, image_area_bytes, pieces};
 
 const MIB: u64 = 1 << 20;
-/// A first start fills the journal with zeros, while `init` waits.
-const LONGEST_JOURNAL: u64 = 512 * MIB;
+/// The index seldom has room to list more.
+const LONGEST_JOURNAL: u64 = 4096 * MIB;
+/// A first start fills so much of the journal with zeros, while `init` waits.
+const MOST_ZEROS: u64 = 512 * MIB;
 const ALLOCATION_STEP: u64 = 16 * MIB;
 const BACKGROUND_THREADS: usize = 8;
 
@@ -201,8 +203,8 @@ fn free_bytes(directory: &Path) -> io::Result<u64> {
 
 /// Takes all the space that the node cannot do without, so that a disk that fills later cannot fail a write.
 fn allocate(draft: &Path, size: u64) -> Result<(), Error> {
-    // At least four of the longest verb.
-    let journal_bytes = (size / 3).clamp(16 * MIB, LONGEST_JOURNAL).next_multiple_of(8 * MIB);
+    // At least four of the longest verb. With two thirds of the array, most appends are replaced before they are due.
+    let journal_bytes = (size / 3 * 2).clamp(16 * MIB, LONGEST_JOURNAL).next_multiple_of(8 * MIB);
     // Asked first, so that a mistaken size neither fills the disk for others nor is fixed in the directory.
     let needed = image_area_bytes(size) + journal_bytes;
     let free = free_bytes(&draft.with_file_name(".")).map_err(failed("measure", draft))?;
@@ -224,7 +226,7 @@ fn allocate(draft: &Path, size: u64) -> Result<(), Error> {
         _ = rustix::fs::ioctl_setflags(File::open(draft)?, IFlags::NOCOW);
         create("image", image_area_bytes(size), 0)?;
         // The first write to an allocated block changes metadata, which would slow the first lap's commits.
-        create("journal", journal_bytes, journal_bytes)?;
+        create("journal", journal_bytes, journal_bytes.min(MOST_ZEROS))?;
         File::open(draft)?.sync_all()
     };
     build().map_err(failed("allocate the node's files in", draft))

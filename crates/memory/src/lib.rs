@@ -5,9 +5,9 @@
 //! ```text
 //! READ ─────────────────────────────────────────────► image (memory) ──► reply
 //! WRITE, CAS ──► open batch ──► journal, one sync ──► image (memory) ──► reply
-//!                                                       │ ▲
-//!                                            write-back ▼ │ loading, after a restart
-//!                                                     image file
+//!      │                                                │ ▲
+//!      │                                     write-back ▼ │ loading, after a restart
+//!      └─ a long one's blocks, beforehand ──────────► image file
 //! ```
 //!
 //! [`start`] is the node on the real machine. [`serve`] is the same node over any [`Disk`], which is how the

@@ -17,6 +17,7 @@ mod journal;
 mod load;
 mod loans;
 mod meters;
+mod placing;
 mod recovery;
 mod replay;
 mod share;
@@ -43,6 +44,8 @@ pub use self::journal::Mutation;
 use self::load::Loading;
 pub use self::loans::Loan;
 pub use self::meters::{COMMIT_MICROSECONDS, Meters};
+pub use self::placing::Placement;
+use self::placing::Placements;
 pub use self::recovery::recover;
 use self::share::Allowance;
 pub use self::share::Share;
@@ -103,6 +106,10 @@ fn chunk_range(chunk: usize) -> Range<usize> {
     chunk * CHUNK_BYTES..(chunk + 1) * CHUNK_BYTES
 }
 
+fn overlap(one: &Range<usize>, other: &Range<usize>) -> bool {
+    one.start.max(other.start) < one.end.min(other.end)
+}
+
 /// Gives reads a turn after each slice.
 struct LongWork {
     slice_bytes: usize,
@@ -134,6 +141,7 @@ pub struct Storage {
     block_map: RefCell<BlockMap>,
     index: RefCell<Index>,
     loading: Loading,
+    placements: Placements,
     applying: RefCell<Batch>,
     syncing: RefCell<Batch>,
     open: RefCell<Batch>,
@@ -200,11 +208,15 @@ impl Storage {
     pub fn offer<A: Asker + 'static>(
         &self,
         mutation: &Mutation<'_>,
+        placement: Option<&Rc<Placement>>,
         expected: Option<&[u8]>,
         asker: &Rc<A>,
         share: &Share,
         tag: u32,
     ) -> bool {
+        if placement.is_some_and(|placement| placement.is_awaited()) {
+            return false;
+        }
         if self.open.borrow().is_full() || !share.has_room(self.allowance.get()) {
             hooks::probe("memory: a mutation waited for room in the batch");
             return false;
@@ -218,8 +230,8 @@ impl Storage {
         let mut open = self.open.borrow_mut();
         let is_settled = || self.syncing.borrow().is_empty() && self.applying.borrow().is_empty();
         if applies {
-            open.push(mutation);
-            share.take(mutation.encoded_bytes());
+            share.take(open.push(mutation, placement));
+            self.placements.spoil(&mutation.range);
         } else if open.is_empty() && is_settled() || hooks::sabotaged("S1.mismatch") {
             asker.answer(tag, Status::Mismatch, self.synced_count());
             return true;
@@ -247,7 +259,7 @@ impl Storage {
             let end = changed_end.max(part.range.start + part.bytes.len());
             overlaid.resize(end - part.range.start, 0);
             image.copy_out(part.range.start, &mut overlaid);
-            for Mutation { range, bytes } in pending.iter().rev() {
+            for Mutation { range, bytes, .. } in pending.iter().rev() {
                 let (front, rest) =
                     overlaid[range.start - part.range.start..][..range.len()].split_at_mut(bytes.len());
                 front.copy_from_slice(bytes);

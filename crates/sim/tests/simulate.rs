@@ -11,6 +11,8 @@ const MOST_SEEDS_PER_SABOTAGE: u64 = 400;
 
 /// At least one for each rule. `tenure-sim sabotage` also tries the variants that take longer to notice.
 const SABOTAGES: &[&str] = &[
+    "D1",
+    "D1.blank",
     "S1.mismatch",
     "S2",
     "S3.append",

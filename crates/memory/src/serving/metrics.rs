@@ -64,6 +64,7 @@ fn readings(node: &Node) -> String {
         ("queued_mutations", storage.queue_length(), "Mutations accepted and not yet answered"),
         ("journal_written_bytes_total", meters.journal_bytes.get(), "Bytes that commits wrote to the disk"),
         ("written_back_bytes_total", meters.write_back_bytes.get(), "Bytes that also went to the image file"),
+        ("placed_bytes_total", meters.placed_bytes.get(), "Bytes that went only to the image file"),
         ("journal_bytes", storage.journal_bytes(), "The journal's length"),
         ("journal_used_bytes", storage.journal_used_bytes(), "The part of the journal that cannot be reused yet"),
         ("journal_stalls_total", meters.stalls.get(), "Commits that waited for room in the journal"),

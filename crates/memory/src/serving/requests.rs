@@ -1,9 +1,9 @@
 //! A connection's incoming half: parses verbs, answers reads, and offers mutations to the storage in order.
 //!
-//! A verb that cannot go on (its chunk is still on disk, or the batch has no room for it) is set aside, so that reads
-//! behind it do not wait.
+//! A verb that cannot go on (its chunk is still on disk, it is being placed, or the batch has no room for it) is set
+//! aside, so that reads behind it do not wait.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -11,7 +11,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::try_join;
 use tenure_host::{Signal, Stream, hooks};
 use tenure_verbs::ClockRegister;
@@ -24,7 +24,7 @@ use super::lookahead::Lookahead;
 use super::metrics::Traffic;
 use super::replies::Replies;
 use crate::pages::without_trailing_zeros;
-use crate::storage::{Mutation, Share, Storage};
+use crate::storage::{Mutation, Placement, Share, Storage};
 
 // With this much set aside, the connection is not read.
 const MOST_PARKED_READS: usize = 4096;
@@ -45,9 +45,22 @@ struct Requests<'a> {
     share: Share,
     /// Reads, by tag, that wait for a chunk.
     parked: RefCell<VecDeque<(u32, Range<usize>)>>,
-    /// Whole messages of mutations that wait, in order.
-    deferred: RefCell<BytesMut>,
+    /// Mutations that wait, in order.
+    deferred: RefCell<VecDeque<Deferred>>,
+    deferred_bytes: Cell<usize>,
     set_aside: Signal,
+}
+
+struct Deferred {
+    request: Request,
+    message: Bytes,
+    placement: Option<Rc<Placement>>,
+}
+
+impl Deferred {
+    fn bytes(&self) -> usize {
+        size_of::<Deferred>() + self.message.len()
+    }
 }
 
 /// Why serving stopped.
@@ -65,6 +78,7 @@ pub async fn receive(node: &Node, stream: &Stream, replies: &Rc<Replies>) -> io:
         share: Share::default(),
         parked: RefCell::default(),
         deferred: RefCell::default(),
+        deferred_bytes: Cell::new(0),
         set_aside: Signal::default(),
     };
     Ok(try_join(requests.serve_forever(node, stream), requests.retry_forever()).await?.0)
@@ -73,6 +87,12 @@ pub async fn receive(node: &Node, stream: &Stream, replies: &Rc<Replies>) -> io:
 /// The message at the front of `bytes`, if its header has come.
 pub(super) fn header(bytes: &[u8]) -> Option<Request> {
     Request::read_from_prefix(bytes).ok().map(|(request, _)| request)
+}
+
+/// What a mutation expects, and what it writes.
+fn operands<'a>(request: &Request, message: &'a [u8]) -> (&'a [u8], &'a [u8]) {
+    let (expected, new) = message[Request::BYTES..].split_at(request.expected_bytes.get() as usize);
+    (expected, without_trailing_zeros(new))
 }
 
 impl Requests<'_> {
@@ -115,7 +135,7 @@ impl Requests<'_> {
     fn has_room(&self) -> bool {
         self.replies.has_room()
             && self.parked.borrow().len() < MOST_PARKED_READS
-            && self.deferred.borrow().len() < MOST_DEFERRED_BYTES
+            && self.deferred_bytes.get() < MOST_DEFERRED_BYTES
     }
 
     /// Serves the whole messages at the front of `input`, adding their work to `covered`.
@@ -203,23 +223,28 @@ impl Requests<'_> {
     /// S1: a mutation never passes one of its own connection that is waiting.
     fn mutate(&self, request: &Request, message: &[u8]) {
         let mut deferred = self.deferred.borrow_mut();
-        if !deferred.is_empty() || !self.offer(request, message) {
-            deferred.extend_from_slice(message);
+        let should_place = self.storage.should_place(request.new_bytes.get() as usize);
+        if should_place || !deferred.is_empty() || !self.offer(request, message, None) {
+            let message = Bytes::copy_from_slice(message);
+            let place = |range| self.storage.place(range, &message.slice_ref(operands(request, &message).1));
+            let placement = self.range(request).filter(|_| should_place).and_then(place);
+            let waiting = Deferred { request: *request, message, placement };
+            self.deferred_bytes.update(|total| total + waiting.bytes());
+            deferred.push_back(waiting);
             self.set_aside.notify();
         }
     }
 
     /// False if the mutation must wait.
-    fn offer(&self, request: &Request, message: &[u8]) -> bool {
-        let (expected, new) = message[Request::BYTES..].split_at(request.expected_bytes.get() as usize);
-        let mutation =
-            self.range(request).map(|range| Mutation { range, bytes: without_trailing_zeros(new) });
+    fn offer(&self, request: &Request, message: &[u8], placement: Option<&Rc<Placement>>) -> bool {
+        let (expected, new) = operands(request, message);
+        let mutation = self.range(request).map(|range| Mutation::new(range, new));
         let Some(mutation) = mutation.filter(|mutation| self.storage.can_journal(mutation)) else {
             self.refuse(request);
             return true;
         };
         let expected = (request.verb() == Some(Verb::Cas)).then_some(expected);
-        self.storage.offer(&mutation, expected, self.replies, &self.share, request.tag.get())
+        self.storage.offer(&mutation, placement, expected, self.replies, &self.share, request.tag.get())
     }
 
     async fn retry_forever(&self) -> io::Result<Infallible> {
@@ -240,13 +265,13 @@ impl Requests<'_> {
 
     fn retry_mutations(&self) {
         let mut deferred = self.deferred.borrow_mut();
-        while let Some(request) = header(&deferred) {
-            if !self.offer(&request, &deferred[..request.message_bytes()]) {
-                return;
-            }
-            deferred.advance(request.message_bytes());
+        let offer = |next: &mut Deferred| self.offer(&next.request, &next.message, next.placement.as_ref());
+        while let Some(accepted) = deferred.pop_front_if(offer) {
+            self.deferred_bytes.update(|total| total - accepted.bytes());
         }
-        *deferred = BytesMut::new();
+        if deferred.is_empty() {
+            deferred.shrink_to_fit();
+        }
     }
 
     /// False if some were left for want of room for their replies.

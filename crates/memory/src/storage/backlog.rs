@@ -62,6 +62,11 @@ impl Backlog {
         }
     }
 
+    /// The image file has the block as it is now.
+    pub fn forget(&mut self, block: usize) {
+        self.dirty[block / BLOCKS_PER_CHUNK] &= !bit(block);
+    }
+
     /// The earliest position that any block needs, and that block's chunk.
     pub fn oldest(&mut self) -> Option<(u64, usize)> {
         loop {

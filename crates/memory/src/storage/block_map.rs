@@ -100,6 +100,10 @@ impl BlockMap {
         }
     }
 
+    pub fn add(&mut self, chunk: usize, blocks: BlockSet) {
+        self.set(chunk, self.get(chunk) | blocks);
+    }
+
     pub fn take_update(&mut self) -> Result<Update, Error> {
         let changed = std::mem::take(&mut self.changed);
         let mut buffer = Pages::zeroed(changed.len().max(1) * BLOCK_BYTES)?;

@@ -72,6 +72,10 @@ impl Image {
         parts(range).all(|(block, part)| self.is_blank(block) || is_zero(&self.pages[part]))
     }
 
+    pub(super) fn is_all_blank(&self, range: &Range<usize>) -> bool {
+        parts(range).all(|(block, _)| self.is_blank(block))
+    }
+
     #[inline]
     fn is_blank(&self, block: usize) -> bool {
         self.blank[block / BLOCKS_PER_CHUNK] & bit(block) != 0

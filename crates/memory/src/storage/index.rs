@@ -15,10 +15,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tenure_host::hooks;
-use zerocopy::little_endian::{U32, U64};
+use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::journal::{MUTATION_HEADER_BYTES, Ring, checksum, own_checksum};
+use super::journal::{MUTATION_HEADER_BYTES, MutationHeader, Ring, checksum, own_checksum};
 use super::{CHUNK_BYTES, Mutation};
 use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
 
@@ -32,9 +32,7 @@ const PAGES: Range<usize> = 32..16_384;
 #[repr(C)]
 pub struct Entry {
     position: U64,
-    address: U64,
-    length: U32,
-    stored: U32,
+    header: MutationHeader,
     checksum: U64,
 }
 
@@ -43,24 +41,26 @@ impl Entry {
         self.position.get()
     }
 
-    pub fn range(&self) -> Range<usize> {
-        self.address.get() as usize..(self.address.get() as usize).saturating_add(self.length.get() as usize)
+    /// The mutation, without its bytes.
+    pub fn outline(&self) -> Mutation<'static> {
+        self.header.with(&[])
     }
 
     /// The positions of the mutation's stored bytes.
     pub fn stored(&self) -> Range<u64> {
         let start = self.position() + MUTATION_HEADER_BYTES as u64;
-        start..start + u64::from(self.stored.get())
+        start..start + self.header.stored_bytes() as u64
     }
 
     /// The mutation, if these are its stored bytes.
     pub fn with<'a>(&self, bytes: &'a [u8]) -> Option<Mutation<'a>> {
-        (self.checksum == checksum(bytes)).then(|| Mutation { range: self.range(), bytes })
+        (self.checksum == checksum(bytes)).then(|| self.header.with(bytes))
     }
 
     /// The chunk, if this is a mark.
     pub fn marked_chunk(&self) -> Option<usize> {
-        (self.length == 0).then(|| self.address.get() as usize / CHUNK_BYTES)
+        let range = self.outline().range;
+        range.is_empty().then_some(range.start / CHUNK_BYTES)
     }
 
     /// Once the oldest position has reached this, the entry says nothing.
@@ -155,9 +155,7 @@ impl Index {
         if !mutation.range.is_empty() {
             self.unlisted.push_back(Entry {
                 position: position.into(),
-                address: (mutation.range.start as u64).into(),
-                length: (mutation.range.len() as u32).into(),
-                stored: (mutation.bytes.len() as u32).into(),
+                header: mutation.header(),
                 checksum: checksum(mutation.bytes).into(),
             });
         }
@@ -212,7 +210,7 @@ impl Index {
         let marks = self.marks.iter().filter(|(_, position)| **position > positions.start);
         let marks = marks.map(|(&chunk, &position)| Entry {
             position: position.into(),
-            address: ((chunk * CHUNK_BYTES) as u64).into(),
+            header: Mutation::new(chunk * CHUNK_BYTES..chunk * CHUNK_BYTES, &[]).header(),
             ..Entry::default()
         });
         let entries: Vec<Entry> = self.unlisted.drain(..end).skip(start).chain(marks).collect();

@@ -7,6 +7,9 @@
 //! batch:    header | mutation ... | padding to a block
 //! mutation: address u64 | length u32 | stored u32 | `stored` bytes, zero-extended to `length`
 //! ```
+//!
+//! If the top bit of `stored` is set, the mutation is *placed*: the journal holds it only up to the first boundary
+//! between blocks, and the image file has the rest.
 
 use std::ops::Range;
 
@@ -20,6 +23,7 @@ pub const HEADER_BYTES: usize = size_of::<Header>();
 pub const MUTATION_HEADER_BYTES: usize = size_of::<MutationHeader>();
 
 const BATCH_VERSION: u32 = 1;
+const PLACED: u32 = 1 << 31;
 const MAGIC: [u8; 8] = *b"TNRbatch";
 
 pub fn checksum(bytes: &[u8]) -> u64 {
@@ -97,12 +101,24 @@ impl Header {
     }
 }
 
-#[derive(FromBytes, IntoBytes, Immutable)]
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
-struct MutationHeader {
+pub struct MutationHeader {
     address: U64,
     length: U32,
     stored: U32,
+}
+
+impl MutationHeader {
+    pub fn stored_bytes(&self) -> usize {
+        (self.stored.get() & !PLACED) as usize
+    }
+
+    pub fn with<'a>(&self, bytes: &'a [u8]) -> Mutation<'a> {
+        let start = self.address.get() as usize;
+        let range = start..start.saturating_add(self.length.get() as usize);
+        Mutation { range, bytes, is_placed: self.stored.get() & PLACED != 0 }
+    }
 }
 
 const _: () = assert!(HEADER_BYTES == 56 && MUTATION_HEADER_BYTES == 16);
@@ -112,35 +128,54 @@ const _: () = assert!(HEADER_BYTES == 56 && MUTATION_HEADER_BYTES == 16);
 pub struct Mutation<'a> {
     pub range: Range<usize>,
     pub bytes: &'a [u8],
+    /// What follows `bytes` is not zeros, but lies in the image file (D1).
+    pub(super) is_placed: bool,
 }
 
 impl<'a> Mutation<'a> {
+    pub fn new(range: Range<usize>, bytes: &'a [u8]) -> Mutation<'a> {
+        Mutation { range, bytes, is_placed: false }
+    }
+
+    /// The blocks that it leaves as the image file has them.
+    pub(super) fn placed(&self) -> Range<usize> {
+        let [start, end] = [self.range.start, self.range.end].map(|end| end.next_multiple_of(BLOCK_BYTES));
+        if self.is_placed { start..end } else { end..end }
+    }
+
+    /// The part that lies before those.
+    pub(super) fn unplaced(&self) -> Mutation<'a> {
+        Mutation::new(self.range.clone(), self.bytes).within(&(0..self.placed().start))
+    }
+
+    pub(super) fn header(&self) -> MutationHeader {
+        MutationHeader {
+            address: (self.range.start as u64).into(),
+            length: (self.range.len() as u32).into(),
+            stored: (self.bytes.len() as u32 | if self.is_placed { PLACED } else { 0 }).into(),
+        }
+    }
+
     pub fn encoded_bytes(&self) -> usize {
         MUTATION_HEADER_BYTES + self.bytes.len()
     }
 
     pub fn encode(&self, output: &mut [u8]) {
-        let header = MutationHeader {
-            address: (self.range.start as u64).into(),
-            length: (self.range.len() as u32).into(),
-            stored: (self.bytes.len() as u32).into(),
-        };
-        output[..MUTATION_HEADER_BYTES].copy_from_slice(header.as_bytes());
+        output[..MUTATION_HEADER_BYTES].copy_from_slice(self.header().as_bytes());
         output[MUTATION_HEADER_BYTES..self.encoded_bytes()].copy_from_slice(self.bytes);
     }
 
     pub fn decode(encoded: &'a [u8]) -> Option<Mutation<'a>> {
         let (header, rest) = MutationHeader::read_from_prefix(encoded).ok()?;
-        let start = header.address.get() as usize;
-        let range = start..start.checked_add(header.length.get() as usize)?;
-        let bytes = rest.get(..header.stored.get() as usize)?;
-        (bytes.len() <= range.len()).then_some(Mutation { range, bytes })
+        let mutation = header.with(rest.get(..header.stored_bytes())?);
+        (mutation.bytes.len() <= mutation.range.len()).then_some(mutation)
     }
 
     /// The part that lies in `bounds`, which it must overlap.
     pub fn within(&self, bounds: &Range<usize>) -> Mutation<'a> {
+        assert!(!self.is_placed, "its zeros would be wrong");
         let range = self.range.start.max(bounds.start)..self.range.end.min(bounds.end);
         let stored = |address: usize| (address - self.range.start).min(self.bytes.len());
-        Mutation { bytes: &self.bytes[stored(range.start)..stored(range.end)], range }
+        Mutation::new(range.clone(), &self.bytes[stored(range.start)..stored(range.end)])
     }
 }

@@ -10,10 +10,11 @@ use std::ops::Range;
 use futures_util::future::{try_join, try_join_all};
 use tenure_host::{Signal, hooks};
 
-use super::index::Entry;
 use super::recovery::damaged_journal;
-use super::replay::Replay;
-use super::{BlockMap, CHUNK_BYTES, Storage, batch, chunk_offset, chunk_range, chunks};
+use super::replay::{Replay, Step};
+use super::{
+    BlockMap, CHUNK_BYTES, Mutation, Storage, batch, blocks, chunk_offset, chunk_range, chunks, overlap,
+};
 use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
 
 const DEMAND_LOADERS: usize = 4;
@@ -218,9 +219,9 @@ impl Storage {
     }
 
     /// The positions to read for as many of the first steps as one read takes, and how many that is.
-    fn stretches_for(&self, steps: &[(Entry, usize)]) -> (Vec<Range<u64>>, usize) {
+    fn stretches_for(&self, steps: &[Step]) -> (Vec<Range<u64>>, usize) {
         let (mut stretches, mut total) = (Vec::<Range<u64>>::new(), 0);
-        let fitting = steps.iter().map(|(entry, _)| entry.stored()).take_while(|stored| {
+        let fitting = steps.iter().map(|step| step.entry.stored()).take_while(|stored| {
             if stored.is_empty() {
                 return true;
             }
@@ -245,15 +246,10 @@ impl Storage {
     }
 
     /// `buffer` holds the stretches, one after another.
-    async fn replay(
-        &self,
-        steps: &[(Entry, usize)],
-        stretches: &[Range<u64>],
-        buffer: &[u8],
-    ) -> Result<(), Error> {
+    async fn replay(&self, steps: &[Step], stretches: &[Range<u64>], buffer: &[u8]) -> Result<(), Error> {
         let (mut stretches, mut work) = (crate::pieces(stretches).peekable(), self.long_work());
-        for steps in steps.chunk_by(|(one, _), (other, _)| one.position() == other.position()) {
-            let (entry, mut bytes) = (steps[0].0, &[][..]);
+        for steps in steps.chunk_by(|one, other| one.entry.position() == other.entry.position()) {
+            let (entry, mut bytes) = (steps[0].entry, &[][..]);
             let stored = entry.stored();
             if !stored.is_empty() {
                 while stretches.next_if(|(start, place)| start + (place.len() as u64) < stored.end).is_some()
@@ -267,11 +263,20 @@ impl Storage {
                 hooks::probe("memory: loading met a damaged mutation");
                 return Err(damaged_journal(entry.position(), &self.superblock.borrow()));
             };
-            for &(_, chunk) in steps {
-                let work_bytes = self.image().apply(&mutation.within(&chunk_range(chunk)), entry.position());
-                work.add(work_bytes).await;
+            for step in steps {
+                work.add(self.take_step(step, &mutation.unplaced())).await;
             }
         }
         Ok(())
+    }
+
+    /// Returns the work done, as bytes copied.
+    fn take_step(&self, step: &Step, mutation: &Mutation<'_>) -> usize {
+        let (mut image, start) = (self.image(), chunk_range(step.chunk).start);
+        let blocks = blocks(!step.spared).map(|(_, place)| start + place.start..start + place.end);
+        blocks
+            .filter(|block| overlap(block, &mutation.range))
+            .map(|block| image.apply(&mutation.within(&block), step.entry.position()))
+            .sum()
     }
 }

@@ -15,6 +15,7 @@ pub struct Meters {
     pub commit_time: Cell<Duration>,
     pub journal_bytes: Cell<u64>,
     pub write_back_bytes: Cell<u64>,
+    pub placed_bytes: Cell<u64>,
     /// Commits that had to wait for room in the journal.
     pub stalls: Cell<u64>,
 }

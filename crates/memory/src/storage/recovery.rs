@@ -22,8 +22,8 @@ use super::index::Index;
 use super::journal::{HEADER_BYTES, Header, Ring};
 use super::load::Loading;
 use super::replay::Replay;
-use super::superblock::{self, Boundary, FORMAT_VERSION, Superblock};
-use super::{CHUNK_BYTES, Image, Meters, Mutation, Storage, image_area_bytes, index_extent};
+use super::superblock::{self, Boundary, INDEXED_VERSION, Superblock};
+use super::{CHUNK_BYTES, Image, Meters, Mutation, Placements, Storage, image_area_bytes, index_extent};
 use crate::pages::is_zero;
 use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
 
@@ -62,22 +62,22 @@ pub async fn recover<D: Disk>(disk: &D, size: u64) -> Result<Storage, Error> {
     judge(&window, &superblock, end)?;
     drop(window);
     entries.extend(index.unlisted());
-    if entries
-        .iter()
-        .any(|entry| entry.range().start.max(entry.range().end.saturating_sub(1)) >= size as usize)
-    {
+    let mut ranges = entries.iter().map(|entry| entry.outline().range);
+    if ranges.any(|range| range.start.max(range.end.saturating_sub(1)) >= size as usize) {
         return Err(Error::Damaged("the journal's index names bytes outside the array".to_owned()));
     }
     let replay = Replay::new(chunk_count, entries, superblock.oldest);
-    let block_map = if is_new {
+    let mut block_map = if is_new {
         BlockMap::create(disk, chunk_count).await?
     } else {
         BlockMap::fetch(disk, chunk_count).await?
     };
+    (0..chunk_count).for_each(|chunk| block_map.add(chunk, replay.placed(chunk)));
 
-    if superblock.version < FORMAT_VERSION || disk.length(Area::Image) < image_area_bytes(size) {
+    if superblock.version < INDEXED_VERSION || disk.length(Area::Image) < image_area_bytes(size) {
         disk.lengthen_image(image_area_bytes(size)).await.map_err(Error::Upgrade)?;
-        tracing::info!(from = superblock.version, to = FORMAT_VERSION, "upgrading the directory's format");
+        tracing::info!(from = superblock.version, to = INDEXED_VERSION, "upgrading the directory's format");
+        superblock.version = superblock.version.max(INDEXED_VERSION);
     }
     begin_boot(&mut superblock, end);
     superblock.store(disk, first_copy).await?;
@@ -91,6 +91,7 @@ pub async fn recover<D: Disk>(disk: &D, size: u64) -> Result<Storage, Error> {
         superblock: RefCell::new(superblock),
         image: RefCell::new(image),
         loading: Loading::new(chunk_count, &block_map, replay),
+        placements: Placements::default(),
         block_map: RefCell::new(block_map),
         applying: RefCell::new(Batch::new(tail_bytes)?),
         syncing: RefCell::new(Batch::new(tail_bytes)?),
@@ -132,7 +133,7 @@ fn format(size: u64, journal_bytes: u64, longest_tail: u64) -> Superblock {
     let tail_bytes = journal_bytes.min(longest_tail);
     Superblock {
         greeting,
-        version: FORMAT_VERSION,
+        version: INDEXED_VERSION,
         sequence: 0,
         ring: Ring { bytes: journal_bytes },
         journal_reaches: 0,

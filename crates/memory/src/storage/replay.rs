@@ -17,10 +17,22 @@ pub struct Replay {
 
 #[derive(Clone, Default)]
 struct Plan {
-    /// Indices of entries, newest first. Those that later ones wholly replace are left out.
-    mutations: Vec<u32>,
+    /// Indices of entries, newest first, each with the blocks that later ones placed. Those that later ones wholly
+    /// replace are left out.
+    mutations: Vec<(u32, BlockSet)>,
     /// The blocks for which the image file does not matter.
     replaced: BlockSet,
+    /// The blocks that the image file holds, whatever the block map says.
+    placed: BlockSet,
+}
+
+/// A mutation that a chunk needs.
+#[derive(Clone, Copy)]
+pub struct Step {
+    pub entry: Entry,
+    pub chunk: usize,
+    /// D1: the image file has these blocks from a later mutation, which will not be replayed over them.
+    pub spared: BlockSet,
 }
 
 impl Replay {
@@ -32,14 +44,17 @@ impl Replay {
         }
         let mut plans = vec![Plan::default(); chunk_count];
         for (index, entry) in entries.iter().enumerate().rev() {
-            let range = entry.range();
-            for chunk in chunks(&range).filter(|&chunk| entry.position() >= starts[chunk]) {
+            let mutation = entry.outline();
+            for chunk in chunks(&mutation.range).filter(|&chunk| entry.position() >= starts[chunk]) {
                 let (plan, bounds) = (&mut plans[chunk], chunk_range(chunk));
-                let (start, end) = (range.start.max(bounds.start), range.end.min(bounds.end));
-                if set_of(start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES)) & !plan.replaced != 0 {
-                    plan.mutations.push(index as u32);
-                    plan.replaced |= set_of(start.div_ceil(BLOCK_BYTES)..end / BLOCK_BYTES);
+                let cut = |range: Range<usize>| (range.start.max(bounds.start), range.end.min(bounds.end));
+                let ((start, end), open) = (cut(mutation.unplaced().range), !(plan.replaced | plan.placed));
+                if start < end && set_of(start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES)) & open != 0 {
+                    plan.mutations.push((index as u32, plan.placed));
+                    plan.replaced |= set_of(start.div_ceil(BLOCK_BYTES)..end / BLOCK_BYTES) & open;
                 }
+                let (start, end) = cut(mutation.placed());
+                plan.placed |= set_of(start / BLOCK_BYTES..end / BLOCK_BYTES) & open;
             }
         }
         let mut order: Vec<usize> =
@@ -54,7 +69,8 @@ impl Replay {
 
     /// The start of the journal's block in which the chunk's first mutation lies.
     pub fn first_needed(&self, chunk: usize) -> u64 {
-        let first = self.plans[chunk].mutations.last().expect("only chunks in the order are asked about");
+        let (first, _) =
+            self.plans[chunk].mutations.last().expect("only chunks in the order are asked about");
         self.entries[*first as usize].position() / BLOCK_BYTES as u64 * BLOCK_BYTES as u64
     }
 
@@ -62,13 +78,23 @@ impl Replay {
         self.plans.get(chunk).map_or(0, |plan| plan.replaced)
     }
 
-    /// The mutations that the chunks need, oldest first, each with a chunk that needs it.
-    pub fn steps(&self, chunks: &[usize]) -> Vec<(Entry, usize)> {
+    pub fn placed(&self, chunk: usize) -> BlockSet {
+        self.plans[chunk].placed
+    }
+
+    /// Oldest first.
+    pub fn steps(&self, chunks: &[usize]) -> Vec<Step> {
         let plans = chunks.iter().filter_map(|&chunk| Some((self.plans.get(chunk)?, chunk)));
-        let mut steps: Vec<_> =
-            plans.flat_map(|(plan, chunk)| plan.mutations.iter().map(move |&index| (index, chunk))).collect();
+        let mut steps: Vec<_> = plans
+            .flat_map(|(plan, chunk)| {
+                plan.mutations.iter().map(move |&(index, spared)| (index, chunk, spared))
+            })
+            .collect();
         steps.sort_unstable();
-        steps.into_iter().map(|(index, chunk)| (self.entries[index as usize], chunk)).collect()
+        steps
+            .into_iter()
+            .map(|(index, chunk, spared)| Step { entry: self.entries[index as usize], chunk, spared })
+            .collect()
     }
 }
 

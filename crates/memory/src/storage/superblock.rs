@@ -21,7 +21,9 @@ use crate::{Area, Disk, Error, Pages};
 /// Where the array begins in the image area.
 pub const AREA_BYTES: u64 = 2 * COPY_STRIDE;
 
-pub const FORMAT_VERSION: u32 = 2;
+pub const INDEXED_VERSION: u32 = 2;
+/// A directory gets it just before its first placement, so that until then the earlier release can open it.
+pub const PLACING_VERSION: u32 = 3;
 
 const COPY_STRIDE: u64 = 32 << 10;
 const COPY_BYTES: usize = 8 << 10;
@@ -75,7 +77,6 @@ pub struct Boundary {
 pub struct Superblock {
     /// As at the latest start.
     pub greeting: Greeting,
-    /// As found. It is always stored in the present one.
     pub version: u32,
     pub sequence: u64,
     pub ring: Ring,
@@ -129,7 +130,7 @@ impl Superblock {
         let header = Header {
             checksum: 0.into(),
             magic: MAGIC,
-            version: FORMAT_VERSION.into(),
+            version: self.version.into(),
             greeting_bytes: (greeting.len() as u32).into(),
             sequence: self.sequence.into(),
             journal_bytes: self.ring.bytes.into(),
@@ -158,7 +159,9 @@ impl Superblock {
         }
         let (extension, rest) = match header.version.get() {
             1 => (Extension::implied_by(&header), rest),
-            FORMAT_VERSION => Extension::read_from_prefix(rest).expect("a copy is longer than its header"),
+            INDEXED_VERSION | PLACING_VERSION => {
+                Extension::read_from_prefix(rest).expect("a copy is longer than its header")
+            }
             version => return Err(Error::Version(version)),
         };
         let greeting = rest.get(..header.greeting_bytes.get() as usize).and_then(Greeting::decode);

@@ -2,6 +2,7 @@
 
 mod faulty_disk;
 mod long_journal;
+mod placing;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -142,13 +143,14 @@ impl Model {
             vec![0; random.random_range(..=range.len().min(TAIL_BYTES / 4)) * random.random_range(..2usize)];
         random.fill(&mut bytes[..]);
 
-        self.submit(storage, Mutation { range, bytes: &bytes }, expected, applies, tag).await;
+        self.submit(storage, Mutation::new(range, &bytes), None, expected, applies, tag).await;
     }
 
     async fn submit(
         self: &Rc<Model>,
         storage: &Storage,
         mutation: Mutation<'_>,
+        placement: Option<&Rc<Placement>>,
         expected: Option<&[u8]>,
         applies: bool,
         tag: u32,
@@ -156,7 +158,7 @@ impl Model {
         let (accepted, share) = (self.mutations.borrow().len() as u64, self.share.borrow().clone());
         let status = if applies { Status::Done } else { Status::Mismatch };
         self.unanswered.borrow_mut().insert(tag, (status, accepted + u64::from(applies)));
-        storage.progress.until(|| storage.offer(&mutation, expected, self, &share, tag)).await;
+        storage.progress.until(|| storage.offer(&mutation, placement, expected, self, &share, tag)).await;
         if applies {
             let mut bytes = mutation.bytes.to_vec();
             bytes.resize(mutation.range.len(), 0);
@@ -261,7 +263,7 @@ fn batches_with_valid_checksums_and_random_bodies_never_panic() {
         let mut outcomes = [0, 0];
         for _ in 0..1000 {
             let mut body = vec![7; 36];
-            Mutation { range: SIZE - 40..SIZE - 10, bytes: &[1; 20] }.encode(&mut body);
+            Mutation::new(SIZE - 40..SIZE - 10, &[1; 20]).encode(&mut body);
             body[random.random_range(..16usize)] = random.random();
             let batch = [journal::Header::new(identity, 0, &body).as_bytes(), &body].concat();
             let mut areas = disk.visible.borrow().clone();
@@ -309,7 +311,7 @@ fn disks_that_cannot_be_trusted_are_refused_by_name() {
                 "{length}"
             );
         }
-        assert!(matches!(refusal(&|areas| set_version(&mut areas[1], 3)).await, Error::Version(3)));
+        assert!(matches!(refusal(&|areas| set_version(&mut areas[1], 4)).await, Error::Version(4)));
     });
 }
 

@@ -18,7 +18,7 @@ use super::{CHUNK_BYTES, Storage, add_block, chunk_offset, chunk_range};
 use crate::pages::is_zero;
 use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
 
-/// The trickle copies as much as the longest tail in this time: 32 MiB a second on most nodes.
+/// The trickle and the commits together write as much as the longest tail in this time: 32 MiB a second on most nodes.
 const TRICKLE_TIME: Duration = Duration::from_secs(2);
 /// A piece is about a slice, which a commit hardly notices. It is longer only if that much is overdue.
 const SLICES_PER_LONGEST_PIECE: usize = 16;
@@ -27,11 +27,14 @@ impl Storage {
     pub(super) async fn write_back_forever(&self, disk: &impl Disk) -> Result<Infallible, Error> {
         let longest_piece = (SLICES_PER_LONGEST_PIECE * self.slice_bytes()).next_multiple_of(CHUNK_BYTES);
         let mut buffer = Arc::new(Pages::zeroed(longest_piece + CHUNK_BYTES)?);
-        let mut next_drop = Instant::default();
+        let (mut next_drop, mut dropped_at) = (Instant::default(), self.applied.get().position);
         loop {
             if self.is_checkpoint_due() {
                 self.write_crowded(disk, &mut buffer).await?;
                 self.checkpoint(disk).await?;
+            }
+            if self.placements.has_work() {
+                self.write_placements(disk, &mut buffer).await?;
             }
             let (due, overdue) = (self.due_before(), self.overdue_before());
             let ripe = self.ripe_before().max(due);
@@ -41,7 +44,11 @@ impl Storage {
                     self.oldest_before(if work_bytes < self.slice_bytes() { ripe } else { overdue })
                 };
                 let (began, work_bytes) = (now(), self.write_piece(disk, &mut buffer, next).await?);
-                next_drop = began + TRICKLE_TIME.mul_f64(work_bytes as f64 / self.tail_bytes as f64);
+                let position = self.applied.get().position;
+                let journaled =
+                    (position - std::mem::replace(&mut dropped_at, position)).min(self.tail_bytes);
+                let share = (work_bytes as u64 + journaled) as f64 / self.tail_bytes as f64;
+                next_drop = began + TRICKLE_TIME.mul_f64(share);
             } else if self.oldest_before(ripe).is_some() {
                 hooks::probe("memory: write-back took its time");
                 timeout(next_drop - now(), self.write_back_due.until(|| self.is_write_back_urgent())).await;
@@ -54,13 +61,22 @@ impl Storage {
     }
 
     fn is_write_back_urgent(&self) -> bool {
-        self.is_checkpoint_due() || self.oldest_before(self.due_before()).is_some()
+        self.placements.has_work()
+            || self.is_checkpoint_due()
+            || self.oldest_before(self.due_before()).is_some()
+    }
+
+    pub(super) fn is_trickle_behind(&self) -> bool {
+        self.oldest_before(self.ripe_before().saturating_sub(self.ripe_age())).is_some()
     }
 
     /// Younger blocks are likely to be appended to.
+    fn ripe_age(&self) -> u64 {
+        (self.journal_bytes() / 8).min(2 * self.tail_bytes)
+    }
+
     fn ripe_before(&self) -> u64 {
-        let age = (self.journal_bytes() / 8).min(2 * self.tail_bytes);
-        self.applied.get().position.saturating_sub(age)
+        self.applied.get().position.saturating_sub(self.ripe_age())
     }
 
     fn due_before(&self) -> u64 {

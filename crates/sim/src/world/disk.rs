@@ -13,6 +13,9 @@ use tenure_memory::{Area, Disk, Extent, Pages, pieces};
 use super::{Step, World};
 
 const SECTOR_BYTES: usize = 512;
+const BATCH_HEADER_BYTES: usize = 56;
+const ARRAY_OFFSET: usize = 64 << 10;
+const PLACED: usize = 1 << 31;
 
 /// The journal area and the image area.
 pub type Platters = [Vec<u8>; 2];
@@ -38,7 +41,7 @@ pub struct Drive {
     /// Added to each operation, for as long as it is set.
     pub lag: Cell<Duration>,
     pub fails_next_write: Cell<bool>,
-    /// Shown everything that goes into the journal.
+    /// Shown the bytes of each mutation that goes into the journal.
     watcher: Box<Watcher>,
 }
 
@@ -78,6 +81,24 @@ impl Drive {
                     _ => {}
                 }
             }
+        }
+    }
+
+    /// Reads a batch as docs/memory-node.md describes it. Of a placed mutation, the image has all but the front.
+    fn show_mutations(&self, batch: &[u8]) {
+        let number =
+            |at: usize| u32::from_le_bytes(*batch[at..].first_chunk().expect("a whole field")) as usize;
+        let (mut at, end) = (BATCH_HEADER_BYTES, BATCH_HEADER_BYTES + number(20));
+        while at < end {
+            let (address, length, stored) = (number(at), number(at + 8), number(at + 12) & !PLACED);
+            let mut bytes = batch[at + 16..][..stored].to_vec();
+            if number(at + 12) & PLACED != 0 {
+                bytes.extend(
+                    &self.platters.borrow()[Area::Image as usize][ARRAY_OFFSET + address..][stored..length],
+                );
+            }
+            (self.watcher)(&bytes);
+            at += 16 + stored;
         }
     }
 
@@ -122,7 +143,7 @@ impl Disk for Mounted {
             stored.copy_from_slice(bytes);
         }
         if area == Area::Journal {
-            (drive.watcher)(&buffer[..pieces(extents).map(|(_, place)| place.len()).sum()]);
+            drive.show_mutations(buffer);
         }
         drive.world.step(Step::DiskWrite);
         Ok(())

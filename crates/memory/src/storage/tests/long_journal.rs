@@ -3,7 +3,7 @@
 use super::*;
 
 /// Fails the disk after a number of operations, then cuts the power or only kills.
-async fn live_and_crash(
+pub async fn live_and_crash(
     disk: &FaultyDisk,
     random: &mut ChaCha8Rng,
     work: impl AsyncFnOnce(&Storage, &mut ChaCha8Rng),
@@ -18,14 +18,14 @@ async fn live_and_crash(
     disk.lifetime.set(usize::MAX);
 }
 
-async fn superblock(disk: &FaultyDisk) -> Option<Superblock> {
+pub async fn superblock(disk: &FaultyDisk) -> Option<Superblock> {
     Superblock::fetch(disk).await.unwrap().map(|(superblock, _)| superblock)
 }
 
 impl Model {
-    async fn write(self: &Rc<Model>, storage: &Storage, range: Range<usize>, bytes: &[u8]) {
+    pub(super) async fn write(self: &Rc<Model>, storage: &Storage, range: Range<usize>, bytes: &[u8]) {
         let tag = self.mutations.borrow().len() as u32;
-        self.submit(storage, Mutation { range, bytes }, None, true, tag).await;
+        self.submit(storage, Mutation::new(range, bytes), None, None, true, tag).await;
     }
 
     /// As the pool does: zeroes a segment that is not aligned to chunks, and appends until it is full.

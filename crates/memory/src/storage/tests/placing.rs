@@ -1,0 +1,123 @@
+//! D1: mutations that go straight to the image file, among rivals and crashes.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use super::long_journal::{live_and_crash, superblock};
+use super::*;
+
+const SEGMENT_BYTES: usize = 4 * BLOCK_BYTES;
+const SEGMENTS: usize = 9;
+
+/// Not aligned to chunks.
+fn segment(number: usize) -> Range<usize> {
+    BLOCK_BYTES + number * SEGMENT_BYTES..BLOCK_BYTES + (number + 1) * SEGMENT_BYTES
+}
+
+/// A mutation that has arrived on a connection of its own, and has not been offered yet.
+struct Arrival {
+    range: Range<usize>,
+    bytes: Bytes,
+    placement: Option<Rc<Placement>>,
+}
+
+fn arrive(storage: &Storage, random: &mut ChaCha8Rng, number: usize) -> Arrival {
+    let margins = [0; 2].map(|_| random.random_range(..2usize) * random.random_range(..5000usize));
+    let range = segment(number).start + margins[0]..segment(number).end - margins[1];
+    let bytes = Bytes::from(vec![random.random_range(1..=255); range.len() - random.random_range(..9usize)]);
+    Arrival { placement: storage.place(range.clone(), &bytes), range, bytes }
+}
+
+impl Model {
+    /// As a `CAS` that expects zeros, or as a `WRITE`.
+    async fn admit(self: &Rc<Model>, storage: &Storage, arrival: Arrival, compares: bool) {
+        let accepted = self.mutations.borrow().len() as u64;
+        let applies = !compares || is_zero(&self.contents(&arrival.range, accepted));
+        let tag = self.unanswered.borrow().keys().last().map_or(0, |last| last + 1).max(1 << 30);
+        let mutation = Mutation::new(arrival.range, &arrival.bytes);
+        self.submit(storage, mutation, arrival.placement.as_ref(), compares.then_some(&[]), applies, tag)
+            .await;
+    }
+
+    async fn settle(&self) {
+        self.answered.until(|| self.unanswered.borrow().is_empty()).await;
+    }
+}
+
+#[test]
+fn placements_among_rivals_and_crashes_lose_nothing_that_was_revealed() {
+    run(async {
+        let placed_bytes = Cell::new(0);
+        for seed in 0..120 {
+            let (disk, model, mut random) =
+                (new_disk(seed), Rc::<Model>::default(), ChaCha8Rng::seed_from_u64(seed));
+            for _ in 0..8 {
+                let before = placed_bytes.get();
+                let work = async |storage: &Storage, random: &mut ChaCha8Rng| {
+                    model.resume(storage);
+                    let mut arrivals = VecDeque::new();
+                    loop {
+                        let number = random.random_range(..SEGMENTS);
+                        match random.random_range(0..24) {
+                            0 => model.check(storage, 0..SIZE).await,
+                            1 => drop(arrivals.pop_front()),
+                            2..6 => model.settle().await,
+                            6..10 => model.write(storage, segment(number), &[]).await,
+                            10..12 => {
+                                let start = random.random_range(segment(number));
+                                model.write(storage, start..start + 9, &[number as u8 + 1; 9]).await;
+                            }
+                            // Brings write-back and checkpoints nearer.
+                            12..15 => model.write(storage, SIZE - 16_000..SIZE, &[7; 16_000]).await,
+                            15..19 => arrivals.push_back(arrive(storage, random, number)),
+                            _ => {
+                                let Some(arrival) = arrivals.pop_front() else { continue };
+                                model.admit(storage, arrival, random.random()).await;
+                            }
+                        }
+                        placed_bytes.set(before + storage.meters.placed_bytes.get());
+                    }
+                };
+                live_and_crash(&disk, &mut random, work).await;
+                if random.random() {
+                    model.check_all(&disk).await.unwrap();
+                }
+            }
+            disk.lose_power();
+            model.check_all(&disk).await.unwrap();
+        }
+        assert!(placed_bytes.get() > 1000 * SEGMENT_BYTES as u64, "{placed_bytes:?}");
+    });
+}
+
+#[test]
+fn a_placed_mutation_reaches_the_disk_once_and_only_that_raises_the_version() {
+    run(async {
+        let (disk, model, mut random) = (new_disk(0), Rc::<Model>::default(), ChaCha8Rng::seed_from_u64(0));
+        let work = async |storage: &Storage| {
+            model.write(storage, 0..9, &[1; 9]).await;
+            model.settle().await;
+            assert_eq!(superblock(&disk).await.unwrap().version, 2);
+            for number in 0..SEGMENTS {
+                let (range, bytes) =
+                    (segment(number), vec![random.random_range(1..=255); SEGMENT_BYTES].into());
+                let placement = storage.place(range.clone(), &bytes);
+                model.admit(storage, Arrival { range, bytes, placement }, true).await;
+            }
+            model.settle().await;
+            assert!(storage.meters.journal_bytes.get() <= ((SEGMENTS + 1) * 2 * BLOCK_BYTES) as u64);
+            // Several laps of the journal.
+            for _ in 0..60 {
+                model.write(storage, 0..9, &[]).await;
+                model.settle().await;
+            }
+            assert_eq!(storage.meters.placed_bytes.get(), (SEGMENTS * SEGMENT_BYTES) as u64);
+            assert!(storage.meters.write_back_bytes.get() <= BLOCK_BYTES as u64);
+        };
+        boot(&disk, work).await.unwrap();
+        disk.tear_all_unsynced();
+        assert_eq!(superblock(&disk).await.unwrap().version, 3);
+        model.check_all(&disk).await.unwrap();
+    });
+}
