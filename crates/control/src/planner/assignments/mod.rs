@@ -200,7 +200,8 @@ impl Assignments {
         // A levelling may give a worker nothing, by loads that have since gone.
         let goals = BTreeSet::from_iter(self.lines.iter().filter_map(|line| line.goal));
         if goals.len() < self.lines.len() {
-            let is_unused = |cell: &&CellId| !goals.contains(cell) && !base_loads.contains_key(cell);
+            let relays = |cell| base_loads.get(cell).is_some_and(|&load| load > IDLE_LOAD);
+            let is_unused = |&cell: &_| !goals.contains(cell) && !relays(cell);
             receivers.iter().filter(is_unused).for_each(|&cell| self.need.owe(cell));
         }
         let saturated = BTreeSet::from_iter(self.traffic.saturated().filter_map(|cell| fleet.bin(cell)));

@@ -158,6 +158,18 @@ fn a_worker_that_was_given_nothing_as_a_relay_gets_its_share_afterwards() {
 }
 
 #[test]
+fn a_worker_that_has_nothing_gets_its_share_while_a_slot_stays_hot() {
+    let (mut rig, fleet) = (Rig::new(1), Fleet::new(&workers(&[Active; 2]), |_| false));
+    rig.settle(&[Active]);
+    rig.assignments.note_fleet(&fleet);
+    // While any slot is hot every worker has a relayed load, which may be none.
+    for relayed in [1e9, 0.0] {
+        rig.assignments.balance(&fleet, &[(0, 0.0), (1, relayed)].into(), rig.now);
+    }
+    assert_eq!(rig.assignments.lines.iter().filter(|line| line.goal == Some(1)).count(), 32);
+}
+
+#[test]
 fn an_unowned_partition_that_is_not_taken_is_offered_afresh() {
     let (mut rig, fleet) = (Rig::new(1), Fleet::new(&workers(&[Active]), |_| false));
     rig.assignments.note_owner(5, None, rig.now);
