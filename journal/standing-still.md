@@ -47,3 +47,5 @@ That load, for 30 s, on four nodes. One run each.
 
 The audit of hot keys once waited in vain for every node to have slots. By its logs, two workers joined while the key had relays, one levelling followed, and nothing moved when the relays went.
 The logs do not say which worker had none, so the rule does not ask why: a worker with no partition, which is no relay, is owed a levelling. The unit test has the relay's case, and not that run itself.
+
+A second reader found that the rule was off for all workers while any slot was hot, because each then has a relayed load, if only of zero. A relay is now a worker whose load is more than a trickle.

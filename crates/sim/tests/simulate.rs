@@ -89,6 +89,8 @@ const SABOTAGES: &[&str] = &[
     "C13.check",
     "C13.dropped",
     "C13.early",
+    "C13.index",
+    "C13.log",
     "C13.newcomer",
     "C13.order",
     "C13.primed",

@@ -63,7 +63,8 @@ impl Partition {
             let turn = f32::from(self.id.reverse_bits()) / f32::from(u16::MAX) / 8.0;
             return Urgency(tail.0.max(REPAIR.0 + turn));
         }
-        let awaits_index = self.segments().pool.layout().copies > 1 && self.authority.root().has_lone_index();
+        let awaits_index = self.segments().pool.layout().copies > 1
+            && (self.authority.root().has_lone_index() || self.has_short_index());
         if tail.is_due() || awaits_index || hooks::provoke("cycle: early") {
             return Urgency(tail.0.max(1.0));
         }
@@ -78,6 +79,17 @@ impl Partition {
             && self.log.borrow().records > 0
             && rested >= PAUSE_AFTER_FAILURE;
         if unjudged { Urgency(1.0) } else { tail }
+    }
+
+    /// C13: whether a copy lacks part of the checkpoint, or of the log behind it. Every key needs those, and a cycle
+    /// replaces them without copying a value. It cannot replace a segment that is still being appended to.
+    fn has_short_index(&self) -> bool {
+        let (bad_copies, index, log) = (&self.segments().bad_copies, self.index.borrow(), self.log.borrow());
+        let open = self.open_cursor().map(|open| open.segment);
+        let pages = index.checkpoint.own_records().filter(|_| !hooks::sabotaged("C13.index"));
+        let closed = log.chain.segments().filter(|&it| Some(it) != open && !hooks::sabotaged("C13.log"));
+        let mut needed = pages.map(|page| page.segment).chain(closed);
+        bad_copies.has_any(self.id) && needed.any(|segment| bad_copies.find(self.id, segment).is_some())
     }
 
     pub(crate) fn tail_is_at_limit(&self) -> bool {

@@ -334,6 +334,7 @@ impl Recipe {
             "C13.unpublished" => Recipe::Drill(Drill::UnpublishedDeclaration),
             "C13.unheard" => Recipe::Drill(Drill::UnheardDrain),
             "C13.newcomer" => Recipe::Drill(Drill::UncheckedNewcomer),
+            "C13.index" | "C13.log" => Recipe::Drill(Drill::OldDiskThenLoss),
             "C17" => Recipe::Drill(Drill::NewerSeats),
             "C15" => Recipe::Drill(Drill::DisjointQuorums),
             "C15.fresh" => Recipe::Drill(Drill::ReturnToTheOriginal),

@@ -104,6 +104,8 @@ pub enum Drill {
     RestartThenLoss,
     /// A drill: one copy of a closed run is old
     ShortCopy,
+    /// A drill: an old disk lacks the index or the log, and the other copy later dies with the owner
+    OldDiskThenLoss,
     /// A drill: an heir reaches only an old copy of the open run
     OldCopyAlone,
     /// A drill: the second copy's answer arrives after the run was closed
@@ -184,7 +186,7 @@ impl Drill {
             NewerSeats => None,
             ExpiredField => None,
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove => Some(2),
-            LaggingCheck | StoppedInADrain => Some(2),
+            LaggingCheck | StoppedInADrain | OldDiskThenLoss => Some(2),
             LargeIndex | SharedNames | Repeats | Pages | Merges => None,
             StaleDeclaration | UnpublishedDeclaration => Some(2),
             RestartBesideTheDead | MissedByOne | WronglySuspended | LiftedInPart => Some(2),
@@ -228,7 +230,7 @@ impl Drill {
         let segment_bytes = SEGMENT_BYTES * if self == Drill::ScatteredShrinking { 8 } else { 1 };
         setup.member_bytes = FIXED_BYTES + u64::from(segments * segment_bytes);
         setup.pool.partitions = Some(partitions);
-        setup.pool.hash_bits.take_if(|_| self == Drill::LargeIndex);
+        setup.pool.hash_bits.take_if(|_| matches!(self, Drill::LargeIndex | Drill::OldDiskThenLoss));
         setup.pool.segment_bytes = Some(segment_bytes);
         if matches!(self, Drill::WrongClock | Drill::FewClocks | Drill::StoppedClock | Drill::ExpiredField) {
             setup.wall_skew_ms = 0;
@@ -270,6 +272,7 @@ impl Drill {
             Drill::RestartBesideTheEmpty => told(suspensions::restart_beside_the_empty(cluster).await),
             Drill::RestartThenLoss => told(runs::restart_then_loss(cluster).await),
             Drill::ShortCopy => told(runs::short_copy(cluster).await),
+            Drill::OldDiskThenLoss => told(runs::old_disk_then_loss(cluster).await),
             Drill::OldCopyAlone => told(runs::old_copy_alone(cluster).await),
             Drill::AnswerAfterTheCut => told(runs::answer_after_the_cut(cluster).await),
             Drill::UncheckedNewcomer => told(runs::unchecked_newcomer(cluster).await),

@@ -33,6 +33,53 @@ pub async fn short_copy(cluster: &Rc<Cluster>) -> Outcome {
     read_afresh(cluster, &[&owner]).await
 }
 
+/// C13: nobody repairs an old disk, and later the other copy is down. Only the values that the disk lost are out of reach.
+pub async fn old_disk_then_loss(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, nodes) = (Puppet::owner(cluster).await?, cluster.memory_nodes());
+    let (old_copy, has_index) = (nodes[0].drive.platters.borrow().clone(), cluster.world.dice.one_in(2));
+    let fill = owner.order(async move |stage| {
+        stage.actor.put(&stage.partition()?, 1..3, b"lost").await?;
+        if has_index { stage.partition()?.cycle().await } else { Ok(()) }
+    });
+    fill.await?;
+    if has_index {
+        // The log leaves the segment that the disk will lose the end of, so that only the index lacks a copy.
+        nodes[0].kill(&cluster.world, Death::Kill);
+        cluster.trusts_every_seat().await?;
+        owner.order(async |stage| stage.partition()?.cycle().await).await?;
+    }
+    cluster.replace_disk(&nodes[0], old_copy);
+    cluster.trusts_every_seat().await?;
+    let upkeep = owner.order(async |stage| {
+        let partition = stage.partition()?;
+        partition.check_copies().await?;
+        if partition.urgency().is_due() { partition.cycle().await } else { Ok(()) }
+    });
+    upkeep.await?;
+    owner.kill();
+    cluster.afflict(&nodes[1], Ailment::Dead(Death::Kill));
+    let heir = Puppet::start(cluster).await?;
+    heir.take_over().await?;
+    heir.read().await?;
+    heir.write().await?;
+    heir.order(async |stage| stage.partition()?.cycle().await).await?;
+    // Only the record that is out of reach says whether this is its key, and no cycle may guess.
+    heir.order(async |stage| stage.actor.put(&stage.partition()?, [1], b"anew").await).await?;
+    _ = heir.order(async |stage| stage.partition()?.cycle().await).await;
+    nodes[1].ailment.take();
+    cluster.end_faults();
+    cluster.trusts_every_seat().await?;
+    let read_back = heir.order(async |stage| {
+        let partition = stage.partition()?;
+        partition.cycle().await?;
+        for (key, value) in [(1, "anew"), (2, "lost")] {
+            assert_eq!(stage.actor.get(&partition, key).await?, Some(value.into()));
+        }
+        Ok(())
+    });
+    Ok(read_back.await?)
+}
+
 /// C8: the log has left the seats' usual pair, so an heir can hold two trusted seats and reach only an old copy.
 pub async fn old_copy_alone(cluster: &Rc<Cluster>) -> Outcome {
     let (owner, nodes) = (Puppet::owner(cluster).await?, cluster.memory_nodes());
