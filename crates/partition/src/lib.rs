@@ -30,6 +30,7 @@ mod geometry;
 mod index;
 mod log;
 mod migrate;
+mod paged;
 mod partition;
 mod prepare;
 mod room;

@@ -1,6 +1,7 @@
 //! Taking out of a draft what a memory node has lost. Only `accept_loss` does this.
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use tenure_collections::PageId;
 use tenure_pool::{Lane, MemberId};
 
 use super::resolve::Draft;
@@ -8,6 +9,7 @@ use crate::format::manifest::KeyCounts;
 use crate::format::page::Entry;
 use crate::format::place::Segment;
 use crate::format::record::{Head, Kind, Record};
+use crate::paged::{Heads, Verified, Verifier};
 use crate::{Error, Partition};
 
 const RECORDS_AT_ONCE: usize = 1024;
@@ -18,12 +20,19 @@ pub(crate) struct Losses {
     pub gone: FxHashSet<Segment>,
 }
 
+/// What a record may be of a collection.
+enum Part {
+    Page(u64),
+    Head(Vec<u8>, bool),
+}
+
 impl Partition {
     /// Also counts the keys and live bytes afresh, since pages may have been dropped.
     pub(super) async fn drop_losses(&self, draft: &mut Draft, losses: &Losses) -> Result<(), Error> {
         // Each readable entry, with its fragment if it is one, and its key's tally.
         let mut readable: Vec<(Entry, _, _)> = Vec::new();
         let mut bytes_by_version = FxHashMap::<u64, usize>::default();
+        let (mut heads, mut parts) = (Heads::default(), FxHashMap::default());
         let mut held = draft.entries.clone();
         held.retain(|entry| !losses.gone.contains(&draft.locate(entry.pointer).segment));
         for entries in held.chunks(RECORDS_AT_ONCE) {
@@ -32,6 +41,7 @@ impl Partition {
             for ((&entry, location), bytes) in entries.iter().zip(locations).zip(records) {
                 let record = Record::decode(&bytes, location.place(self.id))
                     .filter(|record| record.head.kind == Kind::Value);
+                record.iter().for_each(|record| heads.note(record));
                 let Some((head @ Head { fragment, .. }, value)) =
                     record.and_then(|record| Some((record.head, record.value()?)))
                 else {
@@ -41,10 +51,32 @@ impl Partition {
                     *bytes_by_version.entry(fragment.version).or_default() += value.len()
                 });
                 readable.push((entry, fragment, head.tally()));
+                if let Some(page) = PageId::of_key(head.key).filter(|_| head.is_hidden) {
+                    parts.insert(entry.pointer, Part::Page(page.collection));
+                } else if head.value_kind != 0 {
+                    parts.insert(entry.pointer, Part::Head(head.key.into(), head.is_hidden));
+                }
             }
         }
         readable.retain(|(_, fragment, _)| {
             fragment.is_none_or(|fragment| bytes_by_version[&fragment.version] == fragment.total as usize)
+        });
+        let candidates = |hash| {
+            let rest = readable[readable.partition_point(|(entry, ..)| entry.hash < hash)..].iter();
+            rest.take_while(|(entry, ..)| entry.hash == hash)
+                .map(|(entry, ..)| draft.locate(entry.pointer))
+                .collect()
+        };
+        let verifier = Verifier { segments: self.segments(), id: self.id, candidates };
+        let (mut whole, mut broken) = (FxHashSet::default(), FxHashSet::default());
+        for Verified { key, is_hidden, collection, is_whole } in verifier.verify(&heads).await? {
+            _ = if is_whole { whole.insert(collection) } else { broken.insert((key, is_hidden)) };
+        }
+        // S19: a collection is kept whole or not at all.
+        readable.retain(|(entry, ..)| match parts.remove(&entry.pointer) {
+            Some(Part::Page(collection)) => whole.contains(&collection),
+            Some(Part::Head(key, is_hidden)) => !broken.contains(&(key, is_hidden)),
+            None => true,
         });
 
         if readable.len() < draft.entries.len() {

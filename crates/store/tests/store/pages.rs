@@ -133,7 +133,7 @@ fn a_blind_write_loads_nothing_unless_its_partition_has_pages_and_its_index_is_n
 }
 
 #[test]
-fn check_finds_a_collection_that_lacks_a_page() {
+fn check_finds_a_collection_that_lacks_a_page_and_accepting_a_loss_drops_it_whole() {
     with_pool(200, 1, async |rig| {
         let owner = rig.owner(0, 1 << 20).await;
         let fill = |keys: &mut Keys<'_>| {
@@ -149,7 +149,9 @@ fn check_finds_a_collection_that_lacks_a_page() {
             keys.put(0, KIND, None, [&start, &update.head[start.len()..]].concat().into());
             Vec::new()
         };
-        owner.run(&[0], Access::Update, fill).await.unwrap();
+        for key in [0, 1] {
+            owner.run(&[key], Access::Update, fill).await.unwrap();
+        }
         rig.check().await;
         let spoil = |keys: &mut Keys<'_>| {
             keys.put_page(PageId { collection: extent(keys).unwrap().collection, number: 7 }, None);
@@ -159,5 +161,20 @@ fn check_finds_a_collection_that_lacks_a_page() {
         owner.run(&[0], Access::Update, spoil).await.unwrap();
         let problems = tenure_partition::check(&rig.pool().await).await.unwrap().problems;
         assert!(matches!(&problems[..], [only] if only.contains("the collection")), "{problems:?}");
+
+        owner.store.release(0).await.unwrap();
+        let pool = rig.pool().await;
+        tenure_partition::accept_loss(&pool, pool.seats(0)[0]).await.unwrap();
+        let heir = rig.owner(1, 1 << 20).await;
+        assert_eq!(heir.get(0).await.unwrap(), [None]);
+        let verify = |keys: &mut Keys<'_>| {
+            let bound = extent(keys).unwrap().bound;
+            let page = |number| PageId { collection: extent(keys).unwrap().collection, number };
+            vec![None; (0..bound).filter(|&number| keys.page(page(number)).is_ok()).count()]
+        };
+        let pages = heir.run(&[1], Access::Read, verify).await.unwrap().len() as u64;
+        let bound = extent_of(heir.get(1).await.unwrap()[0].as_ref().unwrap()).unwrap().bound;
+        // Its head, and both marks.
+        assert_eq!((pages, heir.store.stats().fullest_partition_keys), (bound.into(), pages + 3));
     });
 }
