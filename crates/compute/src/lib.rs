@@ -13,6 +13,8 @@
 mod address_conflicts;
 mod common;
 mod config;
+mod followers;
+mod gateways;
 mod holder;
 mod http;
 mod lifecycle;

@@ -10,15 +10,16 @@ use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, join_all, select};
 use tenure_control::{AddressTooLong, Control, Identity, ProcessId};
 use tenure_front::metrics::Reading;
-use tenure_front::{Backend, Front, Heat, Operation};
+use tenure_front::{Backend, Credentials, Front, Heat, Operation};
 use tenure_host::{Instant, Stream, sleep, spawn, timeout};
-use tenure_orders::{Answered, Layout, NodeId, PartitionId, handshake};
-use tenure_owner::{Neighbour, Owner};
+use tenure_orders::{Answer, Answered, Layout, NodeId, Order, PartitionId, handshake, login};
+use tenure_owner::{Neighbour, Owner, Trust};
 use tenure_pool::{Leases, Pool};
 use tenure_resp::Request;
 use tenure_store::Store;
 
 use crate::common::{Setup, callee};
+use crate::gateways::Gateways;
 use crate::holder::StoreHolder;
 use crate::{readings, routes};
 
@@ -31,6 +32,7 @@ pub struct Node {
     pub pool: Pool,
     pub owner: Rc<Owner<OwnFront>>,
     pub control: Control,
+    pub gateways: Rc<Gateways>,
 }
 
 /// Joins the cluster.
@@ -53,7 +55,7 @@ pub fn start(setup: Rc<Setup>, pool: Pool) -> Result<(Rc<Node>, Rc<Front>), Addr
         advertise: config.advertise.clone(),
         layout,
         max_value_bytes: owner.store.limits().value_bytes,
-        peer_secrets: config.peer_secrets().clone(),
+        credentials: Credentials::Node(config.peer_secrets().clone()),
         passwords: config.passwords.clone(),
         admin_passwords: config.admin_passwords.clone(),
         balancer_notice: config.any_key_listen.as_ref().map_or(Duration::ZERO, |_| config.balancer_notice),
@@ -66,7 +68,8 @@ pub fn start(setup: Rc<Setup>, pool: Pool) -> Result<(Rc<Node>, Rc<Front>), Addr
         login_delays: process.login_delays.clone(),
         login_salt: process.id(),
     };
-    let node = Rc::new(Node { setup, pool, owner, control });
+    let gateways = Gateways::new(owner.clone(), control.clone());
+    let node = Rc::new(Node { setup, pool, owner, control, gateways });
     let view = node.control.view();
     let front = tenure_front::start(front_config, routes::of(&view), heat, node.clone());
     node.owner.neighbour.0.get_or_init(|| Rc::downgrade(&front));
@@ -78,7 +81,7 @@ pub fn start(setup: Rc<Setup>, pool: Pool) -> Result<(Rc<Node>, Rc<Front>), Addr
 pub struct OwnFront(OnceCell<Weak<Front>>);
 
 impl OwnFront {
-    fn get(&self) -> Rc<Front> {
+    pub fn get(&self) -> Rc<Front> {
         self.0.get().and_then(Weak::upgrade).expect("the front's own tasks keep it")
     }
 }
@@ -92,6 +95,15 @@ impl Neighbour for OwnFront {
 
     fn map_life(&self) -> Duration {
         self.get().map_life()
+    }
+
+    #[inline]
+    fn note_request(&self, order: &Order) {
+        self.get().note_request(order);
+    }
+
+    async fn relay(&self, order: &Order) -> Answer {
+        tenure_front::relay(&self.get(), order).await
     }
 
     fn note_replaced(&self, plan_version: u64) {
@@ -112,7 +124,21 @@ impl Backend for Node {
         self.owner.note_draining(bytes);
     }
 
-    fn admit_peer(&self, stream: Rc<Stream>, hello: Request) -> LocalBoxFuture<'static, bool> {
+    fn admit_peer(
+        &self,
+        stream: Rc<Stream>,
+        hello: Request,
+        is_logged_in: bool,
+    ) -> LocalBoxFuture<'static, bool> {
+        if let Some(hello) = login::Hello::parse(&hello) {
+            spawn(self.gateways.clone().serve(
+                stream,
+                hello,
+                callee(&self.pool, self.setup.id),
+                is_logged_in,
+            ));
+            return Box::pin(async move { is_logged_in });
+        }
         let (setup, owner, me) = (self.setup.clone(), self.owner.clone(), callee(&self.pool, self.setup.id));
         Box::pin(async move {
             let caller = stream.ends().map_or(Ipv4Addr::UNSPECIFIED.into(), |ends| ends.remote.ip());
@@ -121,7 +147,7 @@ impl Backend for Node {
             let is_peer =
                 handshake::authenticate(&stream, setup.config.peer_secrets(), delay, me, &hello).await;
             if is_peer {
-                spawn(async move { owner.serve(&stream).await });
+                spawn(async move { owner.serve(&stream, Trust::Node).await });
             }
             is_peer
         })

@@ -21,6 +21,7 @@ pub fn read(node: &Node) -> Vec<Reading> {
     let segments: u64 = pool.members().into_iter().filter(|&member| pool.is_active(member)).map(|member| u64::from(pool.segment_count(member))).sum();
     let capacity = segments * u64::from(layout.segment_bytes) / u64::from(layout.copies);
     let rows = [
+        ("Clients", Gauge, "gateway_connections", node.gateways.connections.get() as u64, "Open connections of gateways"),
         ("Pool", Counter, "pool_round_trips", frames, "Frames sent to memory nodes"),
         ("Pool", Counter, "pool_verbs", verbs, "Verbs in those frames"),
         ("Pool", Counter, "pool_bytes_in", bytes_in, "Bytes received from memory nodes"),

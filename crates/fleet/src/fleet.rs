@@ -17,7 +17,7 @@ use crate::port::Port;
 use crate::process::{Process, State, Usage};
 use crate::proxy::{Proxy, Reach};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Each kind is numbered from zero in order of adding. A node keeps its number and port when restarted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -288,7 +288,7 @@ impl Fleet {
         Ok(id)
     }
 
-    fn spawn(&self, name: &str, arguments: &[String]) -> Result<Process> {
+    pub(crate) fn spawn(&self, name: &str, arguments: &[String]) -> Result<Process> {
         let mut command = Command::new(&self.config.binary);
         // The parent's own flags may have come from the environment, and mean something else to a node.
         for (name, _) in env::vars_os() {
@@ -342,7 +342,7 @@ impl Fleet {
         self.config.directory.join("logs").join(format!("{name}.log"))
     }
 
-    fn log_tail(&self, name: &str) -> String {
+    pub(crate) fn log_tail(&self, name: &str) -> String {
         let log = fs::read(self.log_named(name)).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let lines: Vec<&str> = log.lines().collect();
@@ -357,7 +357,7 @@ impl Drop for Fleet {
     }
 }
 
-fn wait_for_exit(process: &mut Process, patience: Duration) -> Option<ExitStatus> {
+pub(crate) fn wait_for_exit(process: &mut Process, patience: Duration) -> Option<ExitStatus> {
     let deadline = Instant::now() + patience;
     while process.state().exit_status().is_none() && Instant::now() < deadline {
         thread::sleep(POLL_INTERVAL);
@@ -380,6 +380,6 @@ fn words(words: &[&dyn fmt::Display]) -> Vec<String> {
     words.iter().map(ToString::to_string).collect()
 }
 
-fn comma_separated(addresses: &[SocketAddr]) -> String {
+pub(crate) fn comma_separated(addresses: &[SocketAddr]) -> String {
     addresses.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
 }

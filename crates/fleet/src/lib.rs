@@ -16,6 +16,7 @@
 mod client;
 mod config;
 mod fleet;
+mod gateway;
 mod port;
 mod process;
 mod proxy;
@@ -24,6 +25,7 @@ mod strain;
 pub use client::{Client, ClientOptions, Reply, SLOTS, SlotRange};
 pub use config::Config;
 pub use fleet::{Fleet, NodeId};
+pub use gateway::Gateway;
 pub use port::Port;
 pub use process::{State, Usage};
 pub use strain::Strain;

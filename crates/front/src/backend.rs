@@ -20,8 +20,13 @@ pub trait Backend {
     fn bytes(&self) -> usize;
     /// The bytes of replies that clients are reading. It should make no more while those are many.
     fn note_draining(&self, bytes: usize);
-    /// Serves a caller that has sent this hello, if it proves to be a peer. Ends with the handshake, and says which.
-    fn admit_peer(&self, stream: Rc<Stream>, hello: Request) -> LocalBoxFuture<'static, bool>;
+    /// Serves a caller that has sent this hello, if it proves to be a node, or is a gateway that has logged in. Ends with the handshake, and says which.
+    fn admit_peer(
+        &self,
+        stream: Rc<Stream>,
+        hello: Request,
+        is_logged_in: bool,
+    ) -> LocalBoxFuture<'static, bool>;
 
     /// How many partitions have been taken from it without a handover.
     fn losses(&self) -> u64;

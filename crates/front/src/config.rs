@@ -3,18 +3,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tenure_orders::login::Login;
 use tenure_orders::{Layout, NodeId};
 use tenure_scripts::Library;
 use tenure_verbs::{LoginDelays, Secrets};
 
+/// What a front proves itself with to owners.
+pub enum Credentials {
+    Node(Secrets),
+    Gateway(Login),
+}
+
 pub struct Config {
     pub id: NodeId,
-    /// The `host:port` that slot maps name.
+    /// The `host:port` that slot maps name. If a gateway's is empty, each client is given the address that it came to.
     pub advertise: String,
     pub layout: Layout,
     pub max_value_bytes: usize,
-    /// What it proves itself with to owners.
-    pub peer_secrets: Secrets,
+    pub credentials: Credentials,
     /// The passwords that clients may give. With none, they need not log in.
     pub passwords: Secrets,
     /// The passwords that also allow `FLUSHALL` and the like. If there are none of either kind, anyone may.
@@ -35,6 +41,15 @@ pub struct Config {
 }
 
 impl Config {
+    #[inline]
+    pub(crate) fn is_gateway(&self) -> bool {
+        matches!(self.credentials, Credentials::Gateway(_))
+    }
+
+    pub(crate) fn logs_in(&self) -> bool {
+        matches!(&self.credentials, Credentials::Gateway(login) if !login.passwords.is_empty())
+    }
+
     pub(crate) fn has_passwords(&self) -> bool {
         !self.passwords.is_empty() || !self.admin_passwords.is_empty()
     }

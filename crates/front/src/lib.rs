@@ -12,7 +12,7 @@
 //! | `routing` | Gives an operation to the backend or to a channel, or holds it until its partition is served |
 //! | `replies` | Puts its answer in its connection's queue, which the layer that owns the socket empties |
 //! | `state` | The [`Front`] itself, for all the layers above |
-//! | `operation`, `channel`, `client` | The parts of that state |
+//! | `operation`, `escort`, `channel`, `client` | The parts of that state |
 //! | `backend`, `flight`, `heat`, `latency`, `config` | Plain data, and one trait |
 
 mod backend;
@@ -20,6 +20,7 @@ mod channel;
 mod client;
 mod commands;
 mod config;
+mod escort;
 mod flight;
 mod forward;
 mod heat;
@@ -38,13 +39,13 @@ use tenure_orders::Routes;
 
 pub use backend::Backend;
 pub use client::Port;
-pub use config::Config;
+pub use config::{Config, Credentials};
 pub use forward::note_replaced;
 pub use heat::Heat;
 pub use leaving::{LONGEST_LINGER, linger};
 pub use operation::Operation;
 pub use replies::settle_batch;
-pub use routing::{follow_presences, follow_routes};
+pub use routing::{follow_presences, follow_routes, relay};
 pub use serving::{accept, retire_all, turn_all_away};
 pub use state::Front;
 pub use state::placement::Presence;

@@ -9,6 +9,7 @@ use tenure_orders::{Answer, Made, Order, Ordered, Work};
 
 use crate::channel::numbers::Number;
 use crate::client::{Connection, Ticket};
+use crate::escort::Escort;
 use crate::latency::Timing;
 
 /// Who waits for the answer.
@@ -44,6 +45,7 @@ pub struct Operation {
     pub(crate) was_overtaken: bool,
     /// That of the order's sending.
     pub(crate) number: Option<Number>,
+    pub(crate) escort: Option<Box<Escort>>,
     /// For its request. It outlasts the connection.
     pub(crate) charge: Option<Charge>,
 }
@@ -63,6 +65,7 @@ impl Operation {
             is_in_doubt,
             was_overtaken,
             number,
+            escort: None,
             charge,
         })
     }

@@ -1,5 +1,10 @@
 //! Addresses as operators write them.
 
+/// Whether an address to listen on is that of a Unix socket.
+pub fn is_path(address: &str) -> bool {
+    address.contains('/')
+}
+
 /// Splits `HOST:PORT`. An IPv6 host loses its brackets, and the host may be empty.
 pub fn host_and_port(address: &str) -> Option<(&str, u16)> {
     let (host, port) = address.rsplit_once(':')?;

@@ -28,7 +28,7 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 
-pub use address::host_and_port;
+pub use address::{host_and_port, is_path};
 pub use busyness::time_busy;
 pub use clock::{Instant, latest_reading, machine, next_tick, now, sleep, sleep_until, timeout, wall_ms};
 pub use descriptors::Room;
@@ -38,7 +38,7 @@ pub use net::{Ends, Listener, Stream};
 pub use pending_callers::PendingCallers;
 pub use prefetch::prefetch;
 pub use reloaded::Reloaded;
-pub use runtime::{Runtime, end_of_turn, next_turn, spawn};
+pub use runtime::{Runtime, end_of_turn, next_turn, spawn, turn};
 pub use signal::Signal;
 pub use time_slice::TimeSlice;
 pub use waiting::time_behind;
@@ -82,6 +82,10 @@ pub trait Host {
     fn read(&self, socket: SocketId, buffer: &mut BytesMut) -> io::Result<usize>;
     fn write(&self, socket: SocketId, pieces: &[IoSlice<'_>]) -> io::Result<usize>;
     fn close(&self, socket: SocketId);
+    /// Whether the peer has closed its half by now, which no event may have told yet.
+    fn has_hung_up(&self, _socket: SocketId) -> bool {
+        false
+    }
     /// Whether the peer has said within the stream that it sends no more, as TLS can. No event tells of that.
     /// With `look_ahead`, it looks at some of what has not been read yet.
     fn has_said_goodbye(&self, _socket: SocketId, _look_ahead: bool) -> bool {

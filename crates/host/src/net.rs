@@ -20,13 +20,22 @@ struct Direction {
 pub(crate) struct Readiness {
     directions: [Direction; 2],
     hung_up_at: Option<Instant>,
+    /// The turn in which the socket was made or accepted.
+    made_in: u64,
+    /// A turn that began before the peer hung up. For a listener, before any caller that is waiting connected.
+    open_in: u64,
 }
 
 const READ: usize = 0;
 const WRITE: usize = 1;
 
 impl Readiness {
-    pub fn note(&mut self, event: Event, now: impl FnOnce() -> Instant) {
+    pub fn note(&mut self, event: Event, turn: u64, now: impl FnOnce() -> Instant) {
+        // A socket's first events may be of any age. Later ones are of what has happened since the last turn began.
+        let is_news = matches!(event, Event::HungUp(_)) || self.directions[READ].blocked;
+        if is_news && self.hung_up_at.is_none() && turn > self.made_in + 1 {
+            self.open_in = turn - 1;
+        }
         if matches!(event, Event::HungUp(_)) {
             self.hung_up_at.get_or_insert_with(now);
         }
@@ -53,7 +62,7 @@ impl Socket {
             let mut sockets = core.sockets.borrow_mut();
             let length = sockets.len().max(id + 1);
             sockets.resize_with(length, Readiness::default);
-            sockets[id] = Readiness::default();
+            sockets[id] = Readiness { made_in: core.turns.get(), ..Readiness::default() };
             Socket { id, host: core.host.clone() }
         })
     }
@@ -104,7 +113,9 @@ impl Listener {
     pub async fn accept(&self) -> io::Result<(Stream, IpAddr)> {
         loop {
             if let Some((id, peer)) = self.0.attempt(READ, || self.0.host.accept(self.0.id))? {
-                return Ok((Stream(Socket::adopt(id)), peer));
+                let (socket, open_in) = (Socket::adopt(id), self.0.readiness(|listener| listener.open_in));
+                socket.readiness(|readiness| readiness.open_in = open_in);
+                return Ok((Stream(socket), peer));
             }
             poll_fn(|context| self.0.poll_ready(READ, context)).await;
         }
@@ -142,6 +153,14 @@ impl Stream {
     /// When the host first told that the peer had closed its half, which is never before it did.
     pub fn hung_up_at(&self) -> Option<Instant> {
         self.0.readiness(|readiness| readiness.hung_up_at)
+    }
+
+    /// Whether the peer may have hung up before something that was done in `turn`. A no is certain, and rests on no clock.
+    pub fn may_have_hung_up_by(&self, turn: u64) -> bool {
+        match self.0.readiness(|readiness| readiness.hung_up_at.map(|_| readiness.open_in)) {
+            Some(open_in) => open_in <= turn,
+            None => turn == crate::turn() && self.0.host.has_hung_up(self.0.id),
+        }
     }
 
     /// See [`Host::acknowledge`].

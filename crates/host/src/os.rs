@@ -1,9 +1,11 @@
-//! The real machine: Linux, epoll and TCP.
+//! The real machine: Linux, epoll, TCP and Unix sockets.
 
 use std::cell::{Ref, RefCell};
 use std::io::{self, ErrorKind, IoSlice};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::FileTypeExt;
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -12,7 +14,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use bytes::BytesMut;
 use mio::unix::SourceFd;
 use mio::{Interest, Poll, Token};
-use rustix::event::epoll;
+use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
@@ -173,7 +175,6 @@ impl Os {
     }
 
     fn register(&self, id: SocketId, socket: Socket, counted: Counted) -> io::Result<Endpoint> {
-        socket.set_nonblocking(true)?;
         socket.set_tcp_nodelay(true)?;
         // Where BBR is the default, it paces bursts by a timer. Reno is the one that every kernel allows.
         socket.set_tcp_congestion(b"reno")?;
@@ -182,6 +183,11 @@ impl Os {
         _ = socket.set_tcp_thin_linear_timeouts(true);
         // Otherwise an idle connection to a machine that lost power would stay open for ever.
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
+        self.watch(id, socket, counted)
+    }
+
+    fn watch(&self, id: SocketId, socket: Socket, counted: Counted) -> io::Result<Endpoint> {
+        socket.set_nonblocking(true)?;
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), Token(id), interest)?;
         Ok(Endpoint::Open { socket, _counted: counted })
@@ -196,6 +202,16 @@ fn socket_for(address: SocketAddr) -> io::Result<Socket> {
 fn resolve(address: &str) -> io::Result<(Socket, SocketAddr)> {
     let address = names::look_up(address)?;
     Ok((socket_for(address)?, address))
+}
+
+/// Takes the place of a socket that a process has left behind, but of no other file.
+fn listen_at_path(path: &str) -> io::Result<Socket> {
+    let is_socket = std::fs::symlink_metadata(path).is_ok_and(|file| file.file_type().is_socket());
+    if is_socket && UnixStream::connect(path).is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+    {
+        std::fs::remove_file(path)?;
+    }
+    UnixListener::bind(path).map(Socket::from)
 }
 
 impl Host for Os {
@@ -223,6 +239,9 @@ impl Host for Os {
     fn listen(&self, address: &str) -> io::Result<SocketId> {
         /// The addresses that this process has proved to be its own.
         static OWN: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
+        if crate::is_path(address) {
+            return self.add(|id| self.watch(id, listen_at_path(address)?, Counted::own()));
+        }
         let (socket, resolved) = resolve(address)?;
         let mut own = OWN.lock().expect("no thread panics while it binds");
         // SO_REUSEPORT would let a second process share the port silently, so the first thread listens without it.
@@ -238,7 +257,12 @@ impl Host for Os {
 
     fn accept(&self, listener: SocketId) -> io::Result<(SocketId, IpAddr)> {
         let (socket, peer) = self.socket(listener)?.accept()?;
-        let peer = peer.as_socket().ok_or(ErrorKind::Unsupported)?.ip().to_canonical();
+        let Some(peer) = peer.as_socket().map(|peer| peer.ip().to_canonical()) else {
+            return Ok((
+                self.add(|id| self.watch(id, socket, Counted::accepted()))?,
+                Ipv4Addr::LOCALHOST.into(),
+            ));
+        };
         Ok((self.add(|id| self.register(id, socket, Counted::accepted()))?, peer))
     }
 
@@ -262,6 +286,13 @@ impl Host for Os {
 
     fn close(&self, socket: SocketId) {
         self.sockets.borrow_mut().remove(socket);
+    }
+
+    fn has_hung_up(&self, socket: SocketId) -> bool {
+        let look = |socket: Ref<'_, Socket>| {
+            poll(&mut [PollFd::new(&*socket, PollFlags::RDHUP)], Some(&Timespec::default()))
+        };
+        !matches!(self.socket(socket).map(look), Ok(Ok(0) | Err(rustix::io::Errno::INTR)))
     }
 
     fn ends(&self, socket: SocketId) -> Option<Ends> {

@@ -137,7 +137,7 @@ impl Core {
             Event::WakeHandle => self.wake_handle.notify(),
             Event::Readable(socket) | Event::Writable(socket) | Event::HungUp(socket) => {
                 if let Some(readiness) = self.sockets.borrow_mut().get_mut(socket) {
-                    readiness.note(event, || self.now());
+                    readiness.note(event, self.turns.get(), || self.now());
                 }
             }
         }
@@ -199,6 +199,12 @@ pub fn spawn(future: impl Future<Output = ()> + 'static) {
         let index = core.tasks.borrow_mut().insert(task);
         core.schedule(index);
     });
+}
+
+/// The number of this turn. The first is 1.
+#[inline]
+pub fn turn() -> u64 {
+    with(|core| core.turns.get())
 }
 
 /// Resumes in this turn, once no task is ready.

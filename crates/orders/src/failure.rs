@@ -24,4 +24,6 @@ pub enum Failure {
     WrongVersion,
     #[error("it is not reading its answers")]
     NotReading,
+    #[error("it is too slow to send an order that others wait behind")]
+    NotSending,
 }

@@ -22,8 +22,8 @@ use tenure_verbs::{LoginDelay, Proof, Secrets, Versions};
 use crate::wire::{Malformed, SPOKEN};
 use crate::{Failure, NodeId};
 
-const PATIENCE: Duration = Duration::from_secs(2);
-const HELLO: &[u8] = b"TENURE.PEER";
+pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const HELLO: &[u8] = b"TENURE.PEER";
 const WRONG_NODE: &str = "WRONGNODE";
 
 /// The node that a connection is meant to reach.
@@ -78,12 +78,23 @@ pub async fn authenticate(
         Some(Err(failure)) => failure,
         outcome => return outcome.is_some(),
     };
+    refuse(stream, failure).await;
+    false
+}
+
+/// Tells a caller why it is not served.
+pub async fn refuse(stream: &Stream, failure: Failure) {
     let refusal = match failure {
+        Failure::Refused(error) => format!("-{error}\r\n"),
         Failure::WrongNode => format!("-{WRONG_NODE} another node has this address now\r\n"),
         _ => format!("-ERR this node refuses the caller: {failure}\r\n"),
     };
     timeout(PATIENCE, stream.write_all(refusal.as_bytes())).await;
-    false
+}
+
+pub(crate) fn check_versions(hello: &Request) -> Result<(), Failure> {
+    let word = parse_integer(hello.argument(1)).and_then(|word| word.try_into().ok());
+    word.and_then(|word| SPOKEN.agree(Versions::decode(word))).map(drop).ok_or(Failure::WrongVersion)
 }
 
 async fn challenge(
@@ -93,8 +104,7 @@ async fn challenge(
     me: Callee,
     hello: &Request,
 ) -> Result<(), Failure> {
-    let theirs = parse_integer(hello.argument(1)).and_then(|word| word.try_into().ok());
-    theirs.and_then(|word| SPOKEN.agree(Versions::decode(word))).ok_or(Failure::WrongVersion)?;
+    check_versions(hello)?;
     let mut body = hello.argument(2);
     let mut next = || body.try_get_u128_le().map_err(Malformed::from);
     let (challenges, [dialler, listener]) = ([next()?, random()], me.purposes());
@@ -114,7 +124,7 @@ async fn challenge(
 }
 
 /// Reads `+` and `length` bytes more, or an error.
-async fn read_acceptance(stream: &Stream, length: usize) -> Result<BytesMut, Failure> {
+pub(crate) async fn read_acceptance(stream: &Stream, length: usize) -> Result<BytesMut, Failure> {
     let mut input = BytesMut::with_capacity(256);
     loop {
         stream.read(&mut input).await?;

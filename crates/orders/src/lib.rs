@@ -6,10 +6,13 @@
 //! S16: a front sends a partition's orders in **generations**. Once an order of a generation is not answered with a reply,
 //! the owner runs no more of that generation. So the front can send them all again, in their order.
 
+pub mod bulletin;
+mod escort;
 mod failure;
 pub mod gauge;
 pub mod handshake;
 pub mod link;
+pub mod login;
 mod order;
 mod routes;
 mod scratch;
@@ -17,6 +20,7 @@ mod script_changes;
 pub mod wire;
 mod work;
 
+pub use escort::{Escorted, Trailer};
 pub use failure::Failure;
 pub use order::{Answer, Answered, Made, Order, Ordered, Sending};
 pub use routes::{Layout, Lister, Node, NodeId, PartitionId, Placement, Route, Routes};

@@ -21,6 +21,8 @@ pub const WINDOW_BYTES: usize = 2 << 20;
 /// A reply beyond this is long.
 pub const SHORT_REPLY_BYTES: usize = 256 << 10;
 const READ_BYTES: usize = 64 << 10;
+/// A node may have thousands of quiet channels, so a buffer starts at this size, and grows with the reads.
+const FIRST_READ_BYTES: usize = 4 << 10;
 const WRITTEN_BYTES_PER_TURN: usize = 2 << 20;
 
 /// What a reply takes of the window.
@@ -75,11 +77,12 @@ pub struct Reader<'a, F> {
     note_bytes: F,
     input: BytesMut,
     since_yield: usize,
+    read_bytes: usize,
 }
 
 impl<F: Fn()> Reader<'_, F> {
     pub fn new(stream: &Stream, note_bytes: F) -> Reader<'_, F> {
-        Reader { stream, note_bytes, input: BytesMut::new(), since_yield: 0 }
+        Reader { stream, note_bytes, input: BytesMut::new(), since_yield: 0, read_bytes: FIRST_READ_BYTES }
     }
 
     /// Waits until the next message has begun to arrive, so that room can be made for it.
@@ -104,15 +107,22 @@ impl<F: Fn()> Reader<'_, F> {
         }
     }
 
+    /// What has come of messages that have not been taken.
+    pub fn buffered_bytes(&self) -> usize {
+        self.input.len()
+    }
+
     async fn read(&mut self) -> Result<(), Failure> {
         if self.since_yield >= READ_BYTES {
             self.since_yield = 0;
             next_turn().await;
         }
-        if self.input.capacity() - self.input.len() < wire::ROOM_TO_READ_BYTES {
-            self.input.reserve(READ_BYTES);
+        if self.input.capacity() - self.input.len() < wire::ROOM_TO_READ_BYTES.min(self.read_bytes / 2) {
+            self.input.reserve(self.read_bytes);
         }
-        self.since_yield += self.stream.read(&mut self.input).await?;
+        let count = self.stream.read(&mut self.input).await?;
+        self.since_yield += count;
+        self.read_bytes = self.read_bytes.max(READ_BYTES.min(4 * count));
         (self.note_bytes)();
         Ok(())
     }

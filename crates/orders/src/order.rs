@@ -19,6 +19,9 @@ pub struct Order {
 }
 
 impl Order {
+    /// S26: the session of a gateway's questions to a relay. They are ordered against nothing.
+    pub const RELAYED: u64 = 0;
+
     #[inline]
     pub fn writes(&self) -> bool {
         self.work.access() != Access::Read

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use tenure_resp::SLOT_COUNT;
 
 pub type PartitionId = u16;
 
 /// What never changes in a pool.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Layout {
     pub pool_id: u128,
     /// A power of two.
@@ -29,7 +30,7 @@ impl Layout {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NodeId(pub u128);
 
 /// With the 40 digits that clients expect.
@@ -39,6 +40,7 @@ impl fmt::Display for NodeId {
     }
 }
 
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Node {
     pub id: NodeId,
     /// A dead node and its restarted successor can have the same address.
@@ -47,7 +49,7 @@ pub struct Node {
 }
 
 /// `N` names a node.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Placement<N> {
     pub owner: N,
     /// The owner is believed dead, or cut off from the partition.

@@ -10,6 +10,7 @@
 //!           TRANSACTION:    watches u32 | (version u128 | piece)* | step*
 //!           step:           0 | piece with a reply, or 1 | piece with a RESP request, or 2 for TIME, or EVAL | as below
 //!           EVAL:           piece with a RESP request | found? u8 | piece with the script or the error
+//!           ESCORTED:       reads u32 | (piece with a RESP request)* | the write's work | its kind u8
 //!           SCAN:           from hash u32 | count u32 | filtered? u8 | kind u8
 //! piece     length u32 | bytes
 //! answer    id u32 | for REPLY and REFUSED, the encoded reply
@@ -19,13 +20,13 @@
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, BytesMut, TryGetError};
-use tenure_commands::{Call, ServerCommand};
+use tenure_commands::{Access, Call, ServerCommand};
 use tenure_host::Instant;
 use tenure_resp::{Parser, Protocol, SLOT_COUNT};
 use tenure_scripts::{Eval, Source};
 use tenure_verbs::Versions;
 
-use crate::{Answer, Layout, Listing, Order, Question, Sending, Step, Transaction, Work};
+use crate::{Answer, Escorted, Layout, Listing, Order, Question, Sending, Step, Transaction, Work};
 
 pub const SPOKEN: Versions = Versions { oldest: 4, newest: 4 };
 /// Room for the largest reply to a transaction.
@@ -44,6 +45,7 @@ const COUNT: u8 = 5;
 const SNAPSHOT: u8 = 6;
 const EVAL: u8 = 7;
 const MAP_LIFE: u8 = 8;
+const ESCORTED: u8 = 32;
 const REPLACED: u8 = 64;
 const OPENING: u8 = 65;
 const TAKEN: u8 = 66;
@@ -257,6 +259,13 @@ fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
             output.put_u32_le(*count);
             SNAPSHOT
         }
+        Work::Escorted(escorted) => {
+            output.put_u32_le(escorted.reads.len() as u32);
+            escorted.reads.iter().for_each(|read| put_piece(output, read.request().frame()));
+            let kind = encode_work(&escorted.write, output);
+            output.put_u8(kind);
+            ESCORTED
+        }
         Work::Listing(Listing::Count) => COUNT,
         Work::Listing(Listing::MapLife) => MAP_LIFE,
     }
@@ -381,7 +390,10 @@ fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
         }
         TRANSACTION => {
             let (mut watched, mut steps) = (Vec::new(), Vec::new());
-            for _ in 0..body.try_get_u32_le()? {
+            let watches =
+                Some(body.try_get_u32_le()? as usize).filter(|&count| count <= Transaction::MOST_KEYS);
+            let mut keys = watches.ok_or(Malformed)?;
+            for _ in 0..keys {
                 let version = body.try_get_u128_le()?;
                 watched.push((take_piece(&mut body)?.freeze(), version));
             }
@@ -392,6 +404,10 @@ fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
                     EVAL => Step::Eval(take_eval(&mut body)?),
                     _ => Step::Call(decode_call(take_piece(&mut body)?, None)?),
                 });
+                keys += steps.last().and_then(Step::call).map_or(0, Call::key_count);
+                if steps.len() > Transaction::MOST_STEPS || keys > Transaction::MOST_KEYS {
+                    return Err(Malformed);
+                }
             }
             Work::Transaction(Arc::new(Transaction::new(watched, steps)))
         }
@@ -405,11 +421,28 @@ fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
                 (body.try_get_u64_le()?, body.try_get_u32_le()?, body.try_get_u32_le()?);
             return Ok(Work::Listing(Listing::Snapshot { id, from_hash, count }));
         }
+        ESCORTED => Work::Escorted(decode_escorted(body)?),
         COUNT => return Ok(Work::Listing(Listing::Count)),
         MAP_LIFE => return Ok(Work::Listing(Listing::MapLife)),
         _ => return Err(Malformed),
     };
     if work.key_count() == 0 { Err(Malformed) } else { Ok(work) }
+}
+
+fn decode_escorted(mut body: BytesMut) -> Result<Box<Escorted>, Malformed> {
+    let (mut reads, mut keys) = (Vec::new(), 0);
+    for _ in 0..body.try_get_u32_le()? {
+        let read = decode_call(take_piece(&mut body)?, None)?;
+        keys += read.key_count().max(1);
+        reads.push(
+            Some(read)
+                .filter(|read| read.access() == Access::Read && keys <= Escorted::MOST_KEYS)
+                .ok_or(Malformed)?,
+        );
+    }
+    let Some(&kind @ (CALL | EVAL | TRANSACTION)) = body.last() else { return Err(Malformed) };
+    body.truncate(body.len() - 1);
+    Ok(Box::new(Escorted { write: decode_work(kind, body)?, reads }))
 }
 
 fn decode_call(mut frame: BytesMut, expected: Option<ServerCommand>) -> Result<Call, Malformed> {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tenure_commands::{Access, Call};
 use tenure_scripts::Eval;
 
+use crate::Escorted;
 use crate::script_changes::ScriptChanges;
 
 /// A key's version, as it is put in replies between nodes.
@@ -25,6 +26,7 @@ pub enum Work {
     Transaction(Arc<Transaction>),
     Eval(Box<Eval>),
     Listing(Listing),
+    Escorted(Box<Escorted>),
 }
 
 const _: () = assert!(
@@ -62,12 +64,27 @@ pub enum Listing {
     MapLife,
 }
 
+impl Listing {
+    /// In one page.
+    pub const MOST_KEYS: u32 = 10_000;
+}
+
 pub enum Step {
     Call(Call),
     Eval(Box<Eval>),
     Time,
     /// A command that the client's own node has answered.
     Answered(Bytes),
+}
+
+impl Step {
+    pub fn call(&self) -> Option<&Call> {
+        match self {
+            Step::Call(call) => Some(call),
+            Step::Eval(eval) => Some(&eval.call),
+            Step::Time | Step::Answered(_) => None,
+        }
+    }
 }
 
 pub struct Transaction {
@@ -82,6 +99,12 @@ pub struct Transaction {
 }
 
 impl Transaction {
+    /// Of the commands and the watched keys together.
+    pub const MOST_BYTES: usize = 16 << 20;
+    pub const MOST_KEYS: usize = 64 << 10;
+    /// It bounds those that name no key.
+    pub const MOST_STEPS: usize = 128 << 10;
+
     pub fn new(watched: Vec<(Bytes, u128)>, steps: Vec<Step>) -> Transaction {
         let mut keys: Vec<Bytes> = watched.iter().map(|(key, _)| key.clone()).collect();
         let mut needs_values = vec![false; keys.len()];
@@ -117,6 +140,7 @@ impl Work {
             Work::Transaction(transaction) => transaction.keys.len().max(1),
             Work::Eval(eval) => eval.call.key_count().max(1),
             Work::Listing(_) => 0,
+            Work::Escorted(escorted) => escorted.key_count(),
         }
     }
 
@@ -130,6 +154,7 @@ impl Work {
             Work::Transaction(transaction) => return &transaction.keys[key],
             Work::Eval(eval) => &eval.call,
             Work::Listing(_) => unreachable!("a listing has no keys"),
+            Work::Escorted(escorted) => return escorted.key(key),
         };
         call.key(key)
     }
@@ -167,6 +192,7 @@ impl Work {
         match self {
             Work::Call(call) => call.needs_value(key),
             Work::Question(_) => true,
+            Work::Escorted(escorted) => escorted.needs_value(key),
             _ if self.is_keyless() => false,
             Work::Transaction(transaction) => transaction.needs_values[key],
             Work::Eval(eval) => eval.source.is_ok(),
@@ -180,6 +206,7 @@ impl Work {
             Work::Call(call) => call.access(),
             Work::Transaction(transaction) => transaction.access,
             Work::Eval(eval) => eval.access(),
+            Work::Escorted(_) => Access::Update,
             Work::Question(_) | Work::Versions(_) | Work::Listing(_) => Access::Read,
         }
     }

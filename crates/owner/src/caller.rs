@@ -15,6 +15,9 @@ use crate::overtaking::Credit;
 use crate::replies::ReplyCharge;
 use crate::window::{Unsent, Window};
 
+const BACKLOG_BYTES: usize = 4 << 20;
+const ALL_BACKLOGS_BYTES: usize = 64 << 20;
+
 /// S16: for each partition, the last generation of one front that had an order not answered with a reply.
 #[derive(Default)]
 pub struct ShutOut(RefCell<FxHashMap<PartitionId, u32>>);
@@ -22,11 +25,16 @@ pub struct ShutOut(RefCell<FxHashMap<PartitionId, u32>>);
 impl ShutOut {
     #[inline]
     pub fn includes(&self, order: &Order) -> bool {
-        self.0.borrow().get(&order.partition) == Some(&order.generation) && !hooks::sabotaged("S16.order")
+        self.0.borrow().get(&order.partition) == Some(&order.generation)
+            && order.session != Order::RELAYED
+            && !hooks::sabotaged("S16.order")
     }
 
     pub fn add(&self, order: &Order) {
-        self.0.borrow_mut().insert(order.partition, order.generation);
+        // A relayed read is of no generation.
+        if order.session != Order::RELAYED {
+            self.0.borrow_mut().insert(order.partition, order.generation);
+        }
     }
 }
 
@@ -74,8 +82,10 @@ pub struct Caller {
     outgoing: RefCell<Vec<ToFront>>,
     /// A batch is to be sent even if it has nothing but the owner's state.
     is_state_due: Cell<bool>,
-    /// Of the replies in `outgoing` that are too short to be charged.
-    pub outgoing_bytes: Cell<usize>,
+    /// Of `outgoing`, without the replies that are long enough to be charged.
+    outgoing_bytes: Cell<usize>,
+    /// That, for all callers.
+    all_outgoing_bytes: Rc<Cell<usize>>,
     /// For the longer replies that have not been written, each with its order's id, oldest first.
     unwritten: RefCell<VecDeque<(u32, ReplyCharge)>>,
     /// Notified when a batch falls due, when it is taken, and when a long answer is held.
@@ -84,6 +94,21 @@ pub struct Caller {
 }
 
 impl Caller {
+    pub fn new(all_outgoing_bytes: Rc<Cell<usize>>) -> Caller {
+        Caller { all_outgoing_bytes, ..Caller::default() }
+    }
+
+    /// If so, no more of its orders are read.
+    #[inline]
+    pub fn is_backed_up(&self) -> bool {
+        let own = self.outgoing_bytes.get();
+        own >= BACKLOG_BYTES || own > 0 && self.all_outgoing_bytes.get() >= ALL_BACKLOGS_BYTES
+    }
+
+    fn forget_outgoing(&self) {
+        self.all_outgoing_bytes.update(|all| all - self.outgoing_bytes.take());
+    }
+
     pub fn is_open(&self) -> bool {
         !self.is_closed.get()
     }
@@ -109,11 +134,14 @@ impl Caller {
 
     #[inline]
     fn send_answer(&self, Unsent { id, answer, charge, .. }: Unsent) {
+        let mut bytes = size_of::<ToFront>();
         match (charge, &answer) {
             (Some(charge), _) => self.unwritten.borrow_mut().push_back((id, charge)),
-            (None, Answer::Reply(reply)) => self.outgoing_bytes.update(|bytes| bytes + reply.len()),
+            (None, Answer::Reply(reply) | Answer::Refused(reply)) => bytes += reply.len(),
             (None, _) => {}
         }
+        self.outgoing_bytes.update(|own| own + bytes);
+        self.all_outgoing_bytes.update(|all| all + bytes);
         self.push(ToFront::Answer { id, answer });
     }
 
@@ -137,7 +165,7 @@ impl Caller {
         end_of_turn().await;
         std::mem::swap(batch, &mut self.outgoing.borrow_mut());
         self.is_state_due.set(false);
-        self.outgoing_bytes.set(0);
+        self.forget_outgoing();
         self.activity.notify();
     }
 
@@ -153,6 +181,7 @@ impl Caller {
     pub fn close(&self) {
         self.is_closed.set(true);
         self.outgoing.take();
+        self.forget_outgoing();
         self.unwritten.take();
         self.window.take();
     }

@@ -2,7 +2,7 @@
 
 use bytes::BytesMut;
 use tenure_commands::{Access, Call, Keyspace, Sequence, Stopped, answer_time, has_expired_fields};
-use tenure_orders::{Question, Step, Transaction, Work};
+use tenure_orders::{Escorted, Question, Step, Trailer, Transaction, Work};
 use tenure_resp::{Reply, Request};
 use tenure_scripts::Run;
 use tenure_store::Keys;
@@ -11,6 +11,8 @@ use crate::keyspace::{StoreKeys, seed};
 
 /// Replies of a transaction that come after this many bytes are replaced by errors.
 const TRANSACTION_REPLY_BYTES: usize = 64 << 20;
+/// A read that escorts a write is given up after this many slices, so that it cannot spend the write's budget.
+const ESCORT_SLICES: u32 = 12;
 const REPLY_LEFT_OUT: &[u8] =
     b"-ERR the command ran, but the transaction's reply is over the limit of 64 MiB\r\n";
 
@@ -25,6 +27,16 @@ pub struct Progress {
     first_key: usize,
     /// Where the step's own reply starts.
     step_start: usize,
+    escort: Option<Box<Escort>>,
+}
+
+/// The same, for [`Escorted`] work.
+#[derive(Default)]
+struct Escort {
+    trailer: Trailer,
+    read: Sequence,
+    slices_of_read: u32,
+    write: Option<Box<Progress>>,
 }
 
 /// Returns how far it came, if it had to stop. To go on, call it with that and the same reply.
@@ -38,6 +50,7 @@ pub fn execute(
 ) -> Option<Box<Progress>> {
     let keys = &mut StoreKeys { keys, max_value_bytes };
     match work {
+        Work::Escorted(escorted) => return execute_escorted(escorted, keys, reply, progress),
         Work::Call(call) if call.is_light() => call.execute(keys, reply),
         Work::Call(call) => {
             return in_slices(keys, reply, progress, |keys, reply, progress| {
@@ -70,6 +83,38 @@ pub fn execute(
             );
         }
         Work::Listing(_) => unreachable!("a listing is not given to the store"),
+    }
+    None
+}
+
+#[inline(never)]
+fn execute_escorted(
+    escorted: &Escorted,
+    keys: &mut StoreKeys,
+    reply: &mut Reply<'_>,
+    progress: Option<Box<Progress>>,
+) -> Option<Box<Progress>> {
+    let mut escort = progress.and_then(|progress| progress.escort).unwrap_or_default();
+    let stop = |escort| Some(Box::new(Progress { escort: Some(escort), ..Progress::default() }));
+    while let Some(read) = escorted.reads.get(escort.trailer.count()) {
+        let first_key = escorted.first_key_of(escort.trailer.count());
+        let replies = &mut Reply::new(&mut escort.trailer.replies, reply.protocol());
+        let is_whole = escort.read.run(read, keys, first_key, replies).is_ok();
+        escort.slices_of_read += 1;
+        if is_whole || escort.slices_of_read == ESCORT_SLICES || escort.trailer.is_too_long() {
+            escort.trailer.end_reply(is_whole);
+            (escort.read, escort.slices_of_read) = Default::default();
+        }
+        if !is_whole {
+            return stop(escort);
+        }
+    }
+    escort.write = execute(&escorted.write, keys.keys, keys.max_value_bytes, reply, escort.write.take());
+    if escort.write.is_some() {
+        return stop(escort);
+    }
+    if !reply.is_error() {
+        reply.raw(&escort.trailer.into_bytes());
     }
     None
 }

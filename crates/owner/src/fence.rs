@@ -25,6 +25,8 @@ pub struct Rank {
 
 pub struct Fences {
     newest_channels: RefCell<BTreeMap<u128, Weak<Cell<u64>>>>,
+    /// Fronts that have gone are forgotten when there are this many in all.
+    next_pruning: Cell<usize>,
     arrivals: Cell<u64>,
     /// The count at each partition's latest arrival.
     arrived: Box<[Cell<u64>]>,
@@ -33,13 +35,21 @@ pub struct Fences {
 impl Fences {
     pub fn new(partitions: u16) -> Fences {
         let arrived = (0..partitions).map(|_| Cell::new(1)).collect();
-        Fences { newest_channels: RefCell::default(), arrivals: Cell::new(1), arrived }
+        Fences {
+            newest_channels: RefCell::default(),
+            next_pruning: Cell::new(0),
+            arrivals: Cell::new(1),
+            arrived,
+        }
     }
 
     /// An opening that comes late may find no trace of newer channels. But its front has sent no order behind it.
     pub fn open(&self, front: u128, number: u64) -> Rank {
         let mut channels = self.newest_channels.borrow_mut();
-        channels.retain(|_, newest| newest.strong_count() > 0);
+        if channels.len() >= self.next_pruning.get() {
+            channels.retain(|_, newest| newest.strong_count() > 0);
+            self.next_pruning.set(2 * channels.len());
+        }
         let newest = channels.get(&front).and_then(Weak::upgrade).unwrap_or_default();
         channels.insert(front, Rc::downgrade(&newest));
         newest.update(|newest| newest.max(number));

@@ -5,6 +5,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `serving`, `caller`, `window` | Reads a caller's orders as there is room, and writes their answers |
+//! | `gateways` | Holds a gateway to what a client may do, and relays its reads of hot keys |
 //! | `overtaking`, `recent_writes` | Holds a write that may have come too late, until its front has vouched for it |
 //! | `job`, `listing` | Has the store run an order |
 //! | `execution` | Applies its work to its keys |
@@ -14,6 +15,7 @@
 mod caller;
 mod execution;
 mod fence;
+mod gateways;
 mod job;
 mod keyspace;
 mod listing;
@@ -24,5 +26,6 @@ mod replies;
 mod serving;
 mod window;
 
+pub use gateways::Trust;
 pub use job::Job;
 pub use owner::{Neighbour, Owner};

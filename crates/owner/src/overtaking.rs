@@ -59,6 +59,10 @@ impl Credit {
         self.heard_at.get().is_some_and(|at| at >= moment)
     }
 
+    pub fn owed_words(&self) -> usize {
+        self.unanswered.borrow().len()
+    }
+
     pub fn note_word(&self, is_wanted: bool) {
         let Some(doubt) = self.unanswered.borrow_mut().pop_front() else { return };
         doubt.is_wanted.set(Some(is_wanted));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tenure_host::{Signal, TimeSlice, spawn};
 use tenure_orders::gauge::Gauge;
-use tenure_orders::{Answered, Layout, Ordered, PartitionId, Scratch};
+use tenure_orders::{Answer, Answered, Layout, Order, Ordered, PartitionId, Scratch};
 use tenure_store::Store;
 
 use crate::caller::ShutOut;
@@ -29,6 +29,10 @@ pub trait Neighbour: 'static {
     fn map_life(&self) -> Duration;
     /// A caller's routes, which are of this plan, count the node dead.
     fn note_replaced(&self, plan_version: u64);
+    /// A gateway's order counts as a client's request.
+    fn note_request(&self, order: &Order);
+    /// Asks the owner of a hot key, as for a client of this relay.
+    fn relay(&self, order: &Order) -> impl Future<Output = Answer>;
 }
 
 pub struct Owner<N: Neighbour> {
@@ -45,6 +49,8 @@ pub struct Owner<N: Neighbour> {
     /// The replies of listings, while they are being made.
     pub(crate) pages: Rc<Gauge>,
     pub(crate) replies: Rc<Replies>,
+    /// Of the answers that wait to be sent to callers, and that nothing else counts.
+    pub(crate) outgoing_bytes: Rc<Cell<usize>>,
     /// One for all callers, so that a turn does not grow with the fleet.
     pub(crate) receiving: TimeSlice,
     /// The rest is for the neighbour.
@@ -66,6 +72,7 @@ impl<N: Neighbour> Owner<N> {
             orders: Gauge::new(ORDER_BYTES),
             pages: Gauge::new(PAGE_BYTES),
             replies: Replies::new(store.outlet()),
+            outgoing_bytes: Rc::default(),
             receiving: TimeSlice::default(),
             shut_out: ShutOut::default(),
             answers: RefCell::default(),

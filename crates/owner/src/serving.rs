@@ -6,19 +6,18 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use tenure_host::{Instant, Stream, now, sleep};
+use tenure_host::{Instant, Stream, now, sleep, spawn};
 use tenure_orders::gauge::Charge;
 use tenure_orders::link::{PULSE, Reader, SILENCE_PATIENCE, Writer};
 use tenure_orders::wire::{self, Notice, ToFront, ToOwner};
-use tenure_orders::{Answer, Failure, OPERATION_BYTES};
+use tenure_orders::{Answer, Failure, OPERATION_BYTES, Order};
 use tenure_store::{Length, Standing};
 
 use crate::caller::{Caller, Remote};
+use crate::gateways::Trust;
 use crate::job::Source;
 use crate::owner::{Neighbour, Owner};
 
-/// No more orders are read while this much waits to be sent, in replies that nothing else limits.
-const BACKLOG_BYTES: usize = 4 << 20;
 /// Orders may wait their turn for any time, so their front hears this often that the owner runs.
 const REASSURANCE: Duration = Duration::from_millis(500);
 /// A caller whose replies keep others waiting is given up after this long without a pulse.
@@ -26,9 +25,9 @@ const CROWDED_PATIENCE: Duration = Duration::from_millis(500);
 
 impl<N: Neighbour> Owner<N> {
     /// For a caller that has passed the handshake. Returns when it is gone.
-    pub async fn serve(self: &Rc<Self>, stream: &Stream) {
-        let caller = Rc::new(Caller::default());
-        let (read, write) = (pin!(self.read(&caller, stream)), pin!(self.write(&caller, stream)));
+    pub async fn serve(self: &Rc<Self>, stream: &Stream, trust: Trust) {
+        let caller = Rc::new(Caller::new(self.outgoing_bytes.clone()));
+        let (read, write) = (pin!(self.read(&caller, stream, trust)), pin!(self.write(&caller, stream)));
         let carry = async { select(write, read).await.factor_first().0 };
         let Err(failure) = select(pin!(carry), pin!(self.notice_stop(&caller))).await.factor_first().0;
         tracing::debug!("a node that forwarded to this one is gone: {failure}");
@@ -52,28 +51,40 @@ impl<N: Neighbour> Owner<N> {
         }
     }
 
-    async fn read(self: &Rc<Self>, caller: &Rc<Caller>, stream: &Stream) -> Result<Infallible, Failure> {
+    async fn read(
+        self: &Rc<Self>,
+        caller: &Rc<Caller>,
+        stream: &Stream,
+        trust: Trust,
+    ) -> Result<Infallible, Failure> {
         let (mut reader, mut reassured_at) =
             (Reader::new(stream, || caller.credit.note_bytes()), Instant::default());
         loop {
             let head = reader.head().await?;
+            trust.check_length(head)?;
             let bytes = head.bytes + OPERATION_BYTES;
             let _room = if head.is_order() { Some(self.make_room(caller, bytes).await) } else { None };
-            let message = wire::decode_to_owner(reader.body().await?, self.layout)?;
+            let message = match trust {
+                Trust::Node => wire::decode_to_owner(reader.body().await?, self.layout)?,
+                Trust::Gateway => self.read_with_care(caller, &mut reader, head).await?,
+            };
             if self.receiving.seems_over() {
                 self.receiving.next().await;
             }
             match message {
                 ToOwner::Order { id, order, permit } => {
                     let _charge = self.orders.take(bytes + order.work.bookkeeping_bytes());
-                    self.take(Remote {
-                        order,
-                        made: Default::default(),
-                        id,
-                        permit,
-                        caller: caller.clone(),
-                        _charge,
-                    });
+                    self.take(
+                        trust,
+                        Remote {
+                            order,
+                            made: Default::default(),
+                            id,
+                            permit,
+                            caller: caller.clone(),
+                            _charge,
+                        },
+                    );
                 }
                 ToOwner::Notice(Notice::Opening { front, number, sender }) => {
                     caller.rank.get_or_init(|| self.fences.open(front, number));
@@ -97,15 +108,21 @@ impl<N: Neighbour> Owner<N> {
                     self.neighbour.note_replaced(plan_version)
                 }
             }
-            caller.activity.until(|| caller.outgoing_bytes.get() < BACKLOG_BYTES).await;
+            caller.activity.until(|| !caller.is_backed_up()).await;
         }
     }
 
-    /// An owner passes nothing on, so forwarding cannot loop.
+    /// An owner passes on nothing of a node's, so forwarding cannot loop.
     #[inline]
-    fn take(self: &Rc<Self>, remote: Remote) {
+    fn take(self: &Rc<Self>, trust: Trust, remote: Remote) {
         let is_served =
             matches!(self.store.standing(remote.order.partition), Standing::Serving | Standing::Leaving);
+        if trust == Trust::Gateway {
+            self.neighbour.note_request(&remote.order);
+            if !is_served && remote.order.session == Order::RELAYED {
+                return spawn(self.clone().relay(remote));
+            }
+        }
         let source = Source::Caller(Box::new(remote));
         if is_served && self.may_run(&source) {
             self.admit(source)
@@ -135,8 +152,7 @@ impl<N: Neighbour> Owner<N> {
             let before = now();
             sleep(PULSE).await;
             // Counted in pulses, so that this node's own pause is not held against the other.
-            let is_listening =
-                !caller.window.borrow().is_lifted && caller.outgoing_bytes.get() < BACKLOG_BYTES;
+            let is_listening = !caller.window.borrow().is_lifted && !caller.is_backed_up();
             let is_missed = is_listening && caller.holds_replies() && !caller.credit.has_heard_since(before);
             missed = if is_missed { missed + 1 } else { 0 };
             let is_in_the_way = outlet.is_shut(Length::Long) || outlet.is_shut(Length::Short);

@@ -24,6 +24,11 @@ impl<'a> Reply<'a> {
     }
 
     #[inline]
+    /// Whether what has been written begins with an error.
+    pub fn is_error(&self) -> bool {
+        self.output.starts_with(b"-")
+    }
+
     pub fn protocol(&self) -> Protocol {
         self.protocol
     }

@@ -32,7 +32,10 @@ impl ListenerTlsArgs {
     }
 }
 
-fn is_loopback(address: &str) -> Result<bool> {
+pub fn is_loopback(address: &str) -> Result<bool> {
+    if tenure_host::is_path(address) {
+        return Ok(true);
+    }
     let mut resolved = address.to_socket_addrs().with_context(|| format!("cannot listen on {address}"))?;
     Ok(resolved.all(|address| address.ip().to_canonical().is_loopback()))
 }

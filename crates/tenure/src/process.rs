@@ -27,6 +27,13 @@ pub fn prepare() -> Result<()> {
     Ok(())
 }
 
+/// Part-used ones would add to the memory that the budgets allow.
+pub fn disable_huge_pages() {
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::debug!(%error, "huge pages stay on");
+    }
+}
+
 /// Calls `stop`, on a thread of its own, at each SIGTERM or SIGINT.
 pub fn on_stop_signal(mut stop: impl FnMut() + Send + 'static) -> Result<()> {
     let mut signals = Signals::new([SIGTERM, SIGINT])?;

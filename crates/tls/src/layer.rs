@@ -130,7 +130,7 @@ impl Host for Layer {
 
     fn listen(&self, address: &str) -> io::Result<SocketId> {
         let listener = self.os.listen(address)?;
-        if self.tls.plain_listen.as_deref() == Some(address) {
+        if self.tls.plain_listen.as_deref() == Some(address) || tenure_host::is_path(address) {
             self.plain_listeners.borrow_mut().insert(listener);
         }
         Ok(listener)
@@ -213,6 +213,10 @@ impl Host for Layer {
 
     fn wake_handle(&self) -> Arc<dyn WakeHandle> {
         self.os.wake_handle()
+    }
+
+    fn has_hung_up(&self, socket: SocketId) -> bool {
+        self.os.has_hung_up(socket)
     }
 
     fn ends(&self, socket: SocketId) -> Option<Ends> {

@@ -26,7 +26,7 @@ pub use wire::Wire;
 pub struct Tls {
     /// For those that it accepts...
     pub identity: Option<Identity>,
-    /// ...except on this address.
+    /// ...except on this address, and on Unix sockets.
     pub plain_listen: Option<String>,
     /// For those that it makes.
     pub trust: Option<Trust>,

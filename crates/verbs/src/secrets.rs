@@ -46,6 +46,11 @@ impl Secrets {
         self.0.get().is_empty()
     }
 
+    /// The password that a client presents.
+    pub fn first(&self) -> Option<Vec<u8>> {
+        self.0.get().first().cloned()
+    }
+
     /// `purpose` names the protocol and the prover's role, so that a proof cannot be reflected or used
     /// elsewhere. `challenges` holds a fresh random number from each side.
     pub fn prove(&self, purpose: &str, challenges: [u128; 2]) -> Proof {

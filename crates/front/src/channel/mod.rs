@@ -2,6 +2,7 @@
 
 pub mod numbers;
 mod questions;
+mod reads;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -10,12 +11,14 @@ use slab::Slab;
 use tenure_host::{Instant, Signal, end_of_turn};
 use tenure_orders::link::WINDOW_BYTES;
 use tenure_orders::wire::Notice;
-use tenure_orders::{Answer, Work};
+use tenure_orders::{Answer, PartitionId, Work};
 
 use self::numbers::Numbers;
 use self::questions::{Asked, Questions};
+use self::reads::Reads;
 use crate::client::Connection;
-use crate::operation::{Operation, Operations};
+use crate::escort::Gathering;
+use crate::operation::{Operation, Operations, Origin};
 
 /// A question has room for this many reads from the start.
 const FIRST_READERS: usize = 4;
@@ -30,6 +33,24 @@ enum Waiter {
 struct Pending {
     waiter: Waiter,
     has_left: bool,
+    /// Of its first operation.
+    serial: u64,
+}
+
+impl Waiter {
+    fn operations(&self) -> &[Box<Operation>] {
+        match self {
+            Waiter::One(operation) => std::slice::from_ref(operation),
+            Waiter::Question(_, readers) => readers,
+        }
+    }
+
+    fn operations_mut(&mut self) -> &mut [Box<Operation>] {
+        match self {
+            Waiter::One(operation) => std::slice::from_mut(operation),
+            Waiter::Question(_, readers) => readers,
+        }
+    }
 }
 
 pub struct Channel {
@@ -39,6 +60,7 @@ pub struct Channel {
     /// They go ahead of any order that has not left.
     pub notices: RefCell<Vec<Notice>>,
     questions: RefCell<Questions>,
+    reads: RefCell<Reads>,
     pub numbers: Rc<Numbers>,
     /// The `answered_below` that the owner has been told.
     acknowledged: Cell<u64>,
@@ -71,6 +93,7 @@ impl Channel {
             unsent: RefCell::default(),
             notices: RefCell::new(vec![Notice::Opening { front, number, sender }]),
             questions: RefCell::default(),
+            reads: RefCell::default(),
             numbers: Numbers::new(sender),
             acknowledged: Cell::new(0),
             doubted: RefCell::default(),
@@ -117,7 +140,7 @@ impl Channel {
     /// Keeps the operation until its answer comes. Returns whether it joined another's question.
     pub fn send(&self, operation: Box<Operation>) -> bool {
         let (mut pending, mut questions) = (self.pending.borrow_mut(), self.questions.borrow_mut());
-        let (id, order) = (pending.vacant_key(), &operation.order);
+        let (id, order, serial) = (pending.vacant_key(), &operation.order, operation.serial);
         let waiter = match &order.work {
             Work::Call(get) if operation.may_share => {
                 if let Some(Pending { waiter: Waiter::Question(asked, readers), .. }) =
@@ -137,7 +160,7 @@ impl Channel {
                 Waiter::One(operation)
             }
         };
-        pending.insert(Pending { waiter, has_left: false });
+        pending.insert(Pending { waiter, has_left: false, serial });
         let mut unsent = self.unsent.borrow_mut();
         unsent.push(id as u32);
         if unsent.len() == 1 {
@@ -152,6 +175,37 @@ impl Channel {
         end_of_turn().await;
         self.questions.borrow_mut().mark_sent();
         std::mem::swap(batch, &mut self.unsent.borrow_mut());
+    }
+
+    /// S25, for an order of a gateway's that is about to leave.
+    #[inline]
+    pub fn arrange_escort(&self, id: u32) {
+        let (pending, reads) = (&mut *self.pending.borrow_mut(), &mut *self.reads.borrow_mut());
+        let is_pending = |(id, serial): (u32, u64)| {
+            pending.get(id as usize).is_some_and(|it| it.serial == serial && it.has_left)
+        };
+        let operation = &pending[id as usize].waiter.operations()[0];
+        if !matches!(operation.origin, Origin::Client(..)) || operation.order.work.is_keyless() {
+            return;
+        } else if !operation.order.writes() {
+            return reads.add(&operation.order, (id, operation.serial), is_pending);
+        }
+        let mut ahead = reads.take_ahead_of(&operation.order);
+        ahead.retain(|&read| is_pending(read));
+        // A repeat carries those that it did at first, which are all that can be ahead of it.
+        if ahead.is_empty() || operation.order.is_repeat() {
+            return;
+        }
+        let is_a_tools = matches!(&operation.order.work, Work::Call(call) if call.sending().is_some());
+        let mut gathering = Gathering::default();
+        for (read, _) in ahead {
+            pending[read as usize]
+                .waiter
+                .operations_mut()
+                .iter_mut()
+                .for_each(|read| gathering.add(read, !is_a_tools));
+        }
+        gathering.give_to(&mut pending[id as usize].waiter.operations_mut()[0]);
     }
 
     /// Has an order of a batch encoded. `encode` is also given the question, if one stands for its work.
@@ -170,6 +224,11 @@ impl Channel {
             Waiter::One(write) if write.order.writes() => Some(look(write)),
             _ => None,
         }
+    }
+
+    /// Of each order that awaits its answer.
+    pub fn partitions(&self) -> Vec<PartitionId> {
+        self.pending.borrow().iter().map(|(_, it)| it.waiter.operations()[0].order.partition).collect()
     }
 
     /// The clients that have a write on it.
@@ -202,7 +261,7 @@ impl Channel {
     pub fn close(&self) -> impl Iterator<Item = (Box<Operation>, bool)> {
         self.is_closed.set(true);
         self.questions.take();
-        self.pending.take().into_iter().flat_map(|(_, Pending { waiter, has_left })| {
+        self.pending.take().into_iter().flat_map(|(_, Pending { waiter, has_left, .. })| {
             let operations = match waiter {
                 Waiter::One(operation) => vec![operation],
                 Waiter::Question(_, readers) => readers,

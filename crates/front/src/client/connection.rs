@@ -30,6 +30,8 @@ use crate::latency::Timing;
 pub enum Port {
     Cluster,
     AnyKey,
+    /// As the any-key port, but with a map of one node, and no refusal closes a connection.
+    Gateway,
 }
 
 pub struct Connection {
@@ -131,6 +133,21 @@ impl Connection {
     /// The client has given up, unless it closed only its sending half.
     pub fn has_hung_up(&self) -> bool {
         self.stream.borrow().as_ref().is_none_or(Stream::has_hung_up)
+    }
+
+    pub fn may_have_hung_up_by(&self, turn: u64) -> bool {
+        self.stream.borrow().as_ref().is_none_or(|stream| stream.may_have_hung_up_by(turn))
+    }
+
+    /// On a gateway, a refusal covers only what the client had sent for that slot when it got the refusal.
+    pub fn lift_refusals(&self) {
+        if self.port == Port::Gateway
+            && !self.refusals.borrow().is_empty()
+            && !self.has_untaken_input()
+            && !self.is_readable()
+        {
+            self.refusals.borrow_mut().lift(self.output.borrow().next_ticket());
+        }
     }
 
     /// If so, it may write no more.
@@ -322,6 +339,7 @@ impl Connection {
         if !self.refusals.borrow().is_empty() {
             let orders_redirects = || !self.session.borrow().scatters_redirects();
             self.refusals.borrow_mut().note_sent(self.output.borrow().first_ticket(), orders_redirects);
+            self.lift_refusals();
         }
         Ok(())
     }

@@ -32,22 +32,26 @@ pub struct Lateness {
     busy_since: Cell<Instant>,
     /// No request is known to be so before this.
     doubted_until: Cell<Instant>,
+    /// When the last silence began.
+    pub silent_since: Cell<Instant>,
     /// No write has waited for a hang-up since the last silence.
     wants_a_wait: Cell<bool>,
 }
 
 impl Lateness {
     pub fn new(opened: Instant) -> Lateness {
-        let (has_followers, doubted_until, wants_a_wait) = Default::default();
+        let (has_followers, doubted_until, silent_since, wants_a_wait) = Default::default();
         let (client, looked_at, busy_since) =
             (Cell::new(Client::Present), Cell::new(opened), Cell::new(opened));
-        Lateness { client, looked_at, has_followers, busy_since, doubted_until, wants_a_wait }
+        Lateness { client, looked_at, has_followers, busy_since, doubted_until, silent_since, wants_a_wait }
     }
 
     /// Returns whether the request should wait for a hang-up, if it writes.
     #[inline]
     pub fn note_request(&self, now: Instant, is_alone: bool, has_followers: bool) -> bool {
-        if now - self.looked_at.replace(now) >= SILENCE {
+        let before = self.looked_at.replace(now);
+        if now - before >= SILENCE {
+            self.silent_since.set(before);
             self.doubted_until.set(now + AFTERMATH);
             self.wants_a_wait.set(true);
         }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tenure_host::{Instant, now};
 
-use super::Connection;
+use super::{Connection, Port};
 
 /// Quiet is counted in looks, so that this front's own pause is not taken for the client's.
 pub const LOOK: Duration = Duration::from_millis(25);
@@ -143,14 +143,17 @@ impl Connection {
     }
 
     pub fn consider_retiring(&self, slot: u16) {
-        if self.life() == Life::Serving {
+        if self.life() == Life::Serving && self.port != Port::Gateway {
             self.go_to(Life::Considered(slot));
             self.set_timer(Timer::Retirement, Duration::ZERO);
         }
     }
 
+    /// So that its client can be served what this connection has refused.
     pub fn retire(&self) {
-        self.retire_within(PATIENCE);
+        if self.port != Port::Gateway || self.has_given_up() {
+            self.retire_within(PATIENCE);
+        }
     }
 
     pub fn retire_within(&self, patience: Duration) {

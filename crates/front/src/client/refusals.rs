@@ -3,6 +3,8 @@
 //! A client answers `MOVED` or `TRYAGAIN` by sending the request again. If a request that it sent before it saw the
 //! refusal ran meanwhile, the two would swap. Nothing that a client sends shows what it has seen. So a connection
 //! never again serves a slot that it has refused: if the slot could be served, it is retired instead.
+//!
+//! A gateway closes no connection. It serves the slot again once it has sent the refusal, and taken all that had come.
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -27,6 +29,8 @@ pub struct Refusals {
     recent: FxHashMap<u16, Recent>,
     /// The slots of all others, and whether a write was among them.
     past: FxHashMap<u16, bool>,
+    /// Slots that were among those, and the first ticket that was taken after they ceased to be.
+    lifted: FxHashMap<u16, Ticket>,
     /// The latest `TRYAGAIN`, which may name a cause.
     hint: Option<Bytes>,
     /// Writes of unknown outcome that may yet land. Their owners order later commands on their keys behind them, but no listing.
@@ -42,7 +46,7 @@ impl Refusals {
     }
 
     pub fn bytes(&self) -> usize {
-        self.past.capacity() * size_of::<(u16, bool)>()
+        self.past.capacity() * size_of::<(u16, bool)>() + self.lifted.capacity() * size_of::<(u16, Ticket)>()
     }
 
     /// Returns whether it comes before redirects of its slot that have been made already.
@@ -60,7 +64,7 @@ impl Refusals {
     /// The refusal for a request that would overtake a refused one of its slot.
     #[inline]
     pub fn inherited_by(&self, slot: u16, ticket: Ticket) -> Option<Bytes> {
-        if self.is_past(slot) {
+        if self.is_past(slot) || self.lifted.get(&slot).is_some_and(|&first| ticket < first) {
             return Some(self.hint.clone().unwrap_or(BEHIND_A_REFUSAL));
         }
         self.recent.get(&slot).filter(|recent| recent.first < ticket).map(|recent| recent.reply.clone())
@@ -93,6 +97,11 @@ impl Refusals {
     pub fn bars_sweep(&self, is_write: bool, covers: impl Fn(u16) -> bool) -> bool {
         let conflicts = |(&slot, &has_write)| (has_write || is_write) && (slot == EVERY_SLOT || covers(slot));
         self.past.iter().any(conflicts)
+    }
+
+    /// Requests from this ticket on are served again, whatever refusals have been sent.
+    pub fn lift(&mut self, first: Ticket) {
+        self.lifted.extend(self.past.drain().map(|(slot, _)| (slot, first)));
     }
 
     pub fn note_failed_watch(&mut self, ticket: Ticket) {

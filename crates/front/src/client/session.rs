@@ -3,14 +3,10 @@
 use bytes::Bytes;
 use tenure_commands::Call;
 use tenure_host::Instant;
+use tenure_orders::Transaction;
 use tenure_resp::Protocol;
 use tenure_scripts::Precompiled;
 
-/// Limits on the queued commands and the watched keys together.
-const MAX_BYTES: usize = 16 << 20;
-const MAX_KEYS: usize = 64 << 10;
-/// It bounds those that name no key.
-const MAX_COMMANDS: usize = 128 << 10;
 const TOO_LARGE: &str =
     "ERR a transaction is limited to 16 MiB, 131072 commands and 65536 keys, watched ones included";
 /// The memory that a command or a key takes beyond its bytes. It does not count towards the limits.
@@ -224,7 +220,7 @@ impl Pending {
     /// For one command, or one `WATCH`.
     pub fn make_room(&mut self, bytes: usize, keys: usize) -> Result<(), &'static str> {
         let commands = self.queued.as_ref().map_or(0, Vec::len);
-        if commands == MAX_COMMANDS || self.keys + keys > MAX_KEYS {
+        if commands == Transaction::MOST_STEPS || self.keys + keys > Transaction::MOST_KEYS {
             return Err(TOO_LARGE);
         }
         self.grow(bytes)?;
@@ -234,7 +230,7 @@ impl Pending {
     }
 
     pub fn grow(&mut self, bytes: usize) -> Result<(), &'static str> {
-        if self.request_bytes + bytes > MAX_BYTES {
+        if self.request_bytes + bytes > Transaction::MOST_BYTES {
             return Err(TOO_LARGE);
         }
         self.request_bytes += bytes;

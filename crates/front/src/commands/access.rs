@@ -18,6 +18,8 @@ pub fn log_out(front: &Front, connection: &Connection) {
     let role = match (config.passwords.is_empty(), config.admin_passwords.is_empty()) {
         (false, _) => Role::Anonymous,
         (true, false) => Role::Client,
+        // The cluster has passwords, and its admins are not the gateway's.
+        (true, true) if config.logs_in() => Role::Client,
         (true, true) => Role::Unrestricted,
     };
     set_role(front, connection, role);
@@ -39,8 +41,10 @@ pub(super) fn log_in(
     password: &[u8],
 ) -> Result<(), Bytes> {
     let config = &front.config;
-    let is_admin = !config.has_passwords() || is_among(password, &config.admin_passwords);
+    let is_admin =
+        !config.has_passwords() && !config.logs_in() || is_among(password, &config.admin_passwords);
     let role = match user {
+        b"default" if !config.has_passwords() && config.logs_in() => Role::Client,
         b"default" if !config.has_passwords() => Role::Unrestricted,
         b"default" | b"admin" if is_admin => Role::Admin,
         b"default" if is_among(password, &config.passwords) => Role::Client,

@@ -10,7 +10,7 @@ use std::net::IpAddr;
 use bytes::{Bytes, BytesMut};
 use tenure_host::hooks;
 use tenure_orders::{Node, NodeId, Routes};
-use tenure_resp::{Protocol, Reply, Request, key_slot};
+use tenure_resp::{Protocol, Reply, Request, SLOT_COUNT, key_slot};
 
 use super::common::{SYNTAX_ERROR, encode, subcommand, unknown_subcommand};
 use crate::client::{Connection, Port};
@@ -24,6 +24,10 @@ pub fn answer(front: &Front, connection: &Connection, request: &Request) -> Byte
     }
     let protocol = connection.session.borrow().protocol;
     let map = |form| {
+        if connection.port == Port::Gateway {
+            front.maps.note_given_to(&connection.session.borrow().library);
+            return gateways_map(front, form, protocol, connection);
+        }
         if !may_be_a_local_monitor(front, connection) {
             front.heat.has_given_a_map.set(true);
         }
@@ -36,7 +40,17 @@ pub fn answer(front: &Front, connection: &Connection, request: &Request) -> Byte
         (b"slots", []) => map(Form::Slots),
         (b"nodes", []) => map(Form::Nodes),
         (b"shards", []) => map(Form::Shards),
-        (b"info", []) => encode(front, connection, |reply| reply.verbatim(&info_text(front))),
+        (b"info", []) if connection.port == Port::Gateway => {
+            let routes =
+                Routes { is_complete: front.routes().is_complete, ..gateways_routes(front, connection) };
+            encode(front, connection, |reply| reply.verbatim(&info_text(&routes, &every_slot(&routes))))
+        }
+        (b"info", []) => {
+            let routes = front.routes();
+            encode(front, connection, |reply| {
+                reply.verbatim(&info_text(&routes, &ranges(front, &routes, &[])))
+            })
+        }
         (b"myid" | b"myshardid", []) => {
             encode(front, connection, |reply| reply.bulk(front.config.id.to_string()))
         }
@@ -67,16 +81,40 @@ fn encoded_map(front: &Front, form: Form, protocol: Protocol, connection: &Conne
         if form == Form::SlotsFromLister {
             ranges.sort_by_key(|range| !routes.listing_addresses.contains(&range.node.address));
         }
-        let mut map = BytesMut::new();
-        let reply = &mut Reply::new(&mut map, protocol);
-        match form {
-            Form::Slots | Form::SlotsFromLister => write_slots(&ranges, reply),
-            Form::Nodes => reply.verbatim(&nodes_text(front, &routes, &ranges)),
-            Form::Shards => write_shards(&routes, &ranges, reply),
-            Form::Moves => write_moves(&front.config.advertise, &ranges, reply),
-        }
-        map.freeze()
+        encode_map(front, form, protocol, &routes, &ranges)
     })
+}
+
+fn encode_map(front: &Front, form: Form, protocol: Protocol, routes: &Routes, ranges: &[Range<'_>]) -> Bytes {
+    let mut map = BytesMut::new();
+    let reply = &mut Reply::new(&mut map, protocol);
+    match form {
+        Form::Slots | Form::SlotsFromLister => write_slots(ranges, reply),
+        Form::Nodes => reply.verbatim(&nodes_text(front, routes, ranges)),
+        Form::Shards => write_shards(routes, ranges, reply),
+        Form::Moves => write_moves(&front.config.advertise, ranges, reply),
+    }
+    map.freeze()
+}
+
+/// A gateway shows itself as the only node.
+fn gateways_map(front: &Front, form: Form, protocol: Protocol, connection: &Connection) -> Bytes {
+    if front.config.advertise.is_empty() && connection.ends.local.port() == 0 {
+        return front
+            .encode_error("ERR a slot map cannot name a Unix socket: use a plain client, or a TCP address");
+    }
+    let routes = gateways_routes(front, connection);
+    encode_map(front, form, protocol, &routes, &every_slot(&routes))
+}
+
+fn gateways_routes(front: &Front, connection: &Connection) -> Routes {
+    let told = Some(front.config.advertise.clone()).filter(|address| !address.is_empty());
+    let address = told.unwrap_or_else(|| connection.ends.local.to_string());
+    Routes { nodes: vec![Node { id: front.config.id, address, alive: true }], ..Routes::default() }
+}
+
+fn every_slot(routes: &Routes) -> [Range<'_>; 1] {
+    [Range { first: 0, last: SLOT_COUNT - 1, node: &routes.nodes[0] }]
 }
 
 /// Whether a client's map can lead it to this node's address.
@@ -245,14 +283,12 @@ fn nodes_text(front: &Front, routes: &Routes, ranges: &[Range<'_>]) -> String {
     text
 }
 
-fn info_text(front: &Front) -> String {
-    let routes = front.placement.routes();
-    let ranges = ranges(front, &routes, &[]);
+fn info_text(routes: &Routes, ranges: &[Range<'_>]) -> String {
     let slots = |counted: fn(&Node) -> bool| -> u16 {
         ranges.iter().filter(|range| counted(range.node)).map(|range| range.last - range.first + 1).sum()
     };
     let (assigned, failed) = (slots(|_| true), slots(|node| !node.alive));
-    let nodes: Vec<usize> = by_node(&routes, &ranges).map(|(_, ranges)| ranges.len()).collect();
+    let nodes: Vec<usize> = by_node(routes, ranges).map(|(_, ranges)| ranges.len()).collect();
     format!(
         "cluster_state:{}\r\ncluster_slots_assigned:{assigned}\r\ncluster_slots_ok:{}\r\n\
          cluster_slots_pfail:0\r\ncluster_slots_fail:{failed}\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\n\

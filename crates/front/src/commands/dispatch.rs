@@ -9,7 +9,7 @@ use tenure_resp::{ParseError, Request};
 use super::common::{OK, Replied, encode, is, reject};
 use super::{
     access, clients, cluster, cluster_scan, greeting, keyed, keyspace, listing, pages, pipelines, scripts,
-    server, session, transaction, watch,
+    server, session, spanning, transaction, watch,
 };
 use crate::client::{Connection, Role};
 use crate::latency::Timing;
@@ -57,6 +57,12 @@ pub fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
         return transaction::queue(front, connection, call);
     }
     match command {
+        None if spanning::applies(connection, &call) => {
+            let client = connection.clone();
+            defer(front, connection, call, async move |front, _, call| {
+                spanning::run(front, &client, call).await
+            })
+        }
         None => keyed::run(front, connection, call),
         Some(command) => run_server_command(front, connection, command, call),
     }
@@ -124,8 +130,9 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
         Eval => return scripts::eval(front, connection, call),
         Exec => return transaction::exec(front, connection),
         Peer => {
+            let is_logged_in = connection.session.borrow().role != Role::Anonymous;
             if let Some(stream) = front.clients.close(connection) {
-                let admission = front.backend.admit_peer(stream.into(), request.clone());
+                let admission = front.backend.admit_peer(stream.into(), request.clone(), is_logged_in);
                 spawn(async { _ = admission.await });
             }
             return;

@@ -58,7 +58,7 @@ pub fn admit(front: &Rc<Front>, connection: &Rc<Connection>, slot: u16, request_
     let mut operation = Operation::new(order, origin, front.lanes.next_serial(), connection.latest.get());
     operation.charge = Some(front.clients.flight.requests.take(request_bytes + OPERATION_BYTES));
     operation.may_share = may_share;
-    routing::submit(front, operation);
+    if may_share { routing::submit_shared(front, operation) } else { routing::submit(front, operation) }
 }
 
 /// Why the request that has just been read cannot be taken on, if it cannot.
@@ -72,6 +72,9 @@ pub fn refusal(
 ) -> Option<Bytes> {
     let redirection = redirection(front, connection, slot, work);
     let is_write = work.access() != Access::Read;
+    if is_write {
+        front.last_writes.vet(connection, slot);
+    }
     let is_stale = is_write && connection.has_given_up() && !hooks::sabotaged("S20");
     if connection.refusals.borrow().is_empty() && !is_stale || work.is_keyless() {
         return redirection;
@@ -162,7 +165,7 @@ pub fn is_refusal(error: &[u8]) -> bool {
 #[inline]
 fn redirection(front: &Front, connection: &Connection, slot: u16, work: &Work) -> Option<Bytes> {
     front.heat.note_visit();
-    if connection.port == Port::AnyKey {
+    if connection.port != Port::Cluster {
         return None;
     }
     front.counters.cluster_requests.add();

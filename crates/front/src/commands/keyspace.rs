@@ -8,14 +8,14 @@ use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tenure_commands::Call;
 use tenure_host::now;
 use tenure_orders::PartitionId;
-use tenure_resp::Request;
+use tenure_resp::key_slot;
 
 use super::common::{OK, Replied, SYNTAX_ERROR, encode, is};
 use super::keyed::in_order;
-use super::pages;
 use super::pages::{Position, Query, first_slot, read_page};
-use crate::client::{Connection, Port};
-use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask, ask_for};
+use super::{pages, spanning};
+use crate::client::{Connection, EVERY_SLOT, Port};
+use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask};
 use crate::state::Front;
 use tenure_orders::{Listing, Work};
 
@@ -42,7 +42,7 @@ fn is_mapped_here(front: &Front, partition: PartitionId) -> bool {
 /// `DBSIZE`. While a partition moves, two nodes' counts may both include it, or neither.
 pub async fn count(front: &Rc<Front>, connection: &Connection, _: &Call) -> Replied {
     let is_counted =
-        |&partition: &PartitionId| connection.port == Port::AnyKey || is_mapped_here(front, partition);
+        |&partition: &PartitionId| connection.port != Port::Cluster || is_mapped_here(front, partition);
     let counts = stream::iter(Vec::from_iter(pages::partitions_from(front, 0).filter(is_counted)))
         .map(|partition| ask(front, first_slot(front, partition), Work::Listing(Listing::Count)))
         .buffer_unordered(PARTITIONS_AT_ONCE);
@@ -59,17 +59,19 @@ pub async fn flush(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) 
     if request.argument_count() > 1 + usize::from(is(request, 1, "sync") || is(request, 1, "async")) {
         return Err(SYNTAX_ERROR);
     }
-    let flush = flush_all(front, connection).map_err(|error| front.encode_error(stopped_part_way(&error)));
+    front.last_writes.vet(connection, EVERY_SLOT);
+    let flush =
+        flush_all(front, connection).map_err(|error| front.encode_error(stopped_part_way("flush", &error)));
     in_order(connection, true, |_| true, flush).await
 }
 
 /// S3: it must not say, by `TRYAGAIN` or in words, that nothing was changed. That holds only for its last step.
-fn stopped_part_way(error: &[u8]) -> String {
+pub fn stopped_part_way(what: &str, error: &[u8]) -> String {
     let error = String::from_utf8_lossy(error);
     let (code, cause) = error.trim_end().split_once(' ').unwrap_or_default();
     let code = if code == "-UNKNOWN" { "UNKNOWN" } else { "ERR" };
     let cause = cause.replace("; nothing was changed", "").replace("nothing was changed: ", "");
-    format!("{code} the flush stopped part-way; for one partition, {cause}")
+    format!("{code} the {what} stopped part-way; for one partition, {cause}")
 }
 
 /// Returns only when every delete that it began has its answer, or one could land after the client's next write.
@@ -84,10 +86,10 @@ async fn flush_all(front: &Rc<Front>, connection: &Rc<Connection>) -> Replied {
             may_go_on()?;
             let mut page = read_page(front, Position { partition, hash }, KEYS_PER_DELETE, None).await?;
             if !page.keys.is_empty() {
+                page.keys.iter().for_each(|key| front.last_writes.vet(connection, key_slot(key)));
                 may_go_on()?;
                 page.keys.insert(0, Bytes::from_static(b"DEL"));
-                let delete = Call::new(Request::from_arguments(&page.keys)).expect("DEL takes any keys");
-                ask_for(front, connection, first_slot(front, partition), Work::Call(delete)).await?;
+                spanning::run_part(front, connection, first_slot(front, partition), &page.keys).await?;
             }
             next_hash = page.next_hash;
         }
@@ -124,7 +126,7 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
 /// Every map names a lister. But ioredis drops a node when its connection ends, and fetches no map, so it may keep any one.
 pub async fn another_lists(front: &Front, connection: &Connection) -> bool {
     let drops_nodes = connection.session.borrow().is_ioredis();
-    connection.port != Port::AnyKey && !drops_nodes && !front.backend.lists_keys().await
+    connection.port == Port::Cluster && !drops_nodes && !front.backend.lists_keys().await
 }
 
 #[cfg(test)]
@@ -134,7 +136,7 @@ mod tests {
     #[test]
     fn a_flush_that_stops_never_says_that_nothing_was_changed() {
         for refusal in [&crate::routing::STALE[..], b"-TRYAGAIN nothing was changed: it is silent\r\n"] {
-            let error = stopped_part_way(refusal);
+            let error = stopped_part_way("flush", refusal);
             assert!(error.starts_with("ERR the flush stopped") && !error.contains("nothing"), "{error}");
         }
     }

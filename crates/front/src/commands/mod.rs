@@ -15,6 +15,7 @@ mod pipelines;
 mod scripts;
 mod server;
 mod session;
+mod spanning;
 mod transaction;
 mod watch;
 

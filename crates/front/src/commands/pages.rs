@@ -15,7 +15,7 @@ use crate::routing::{MALFORMED_REPLY, ask};
 use crate::state::Front;
 use tenure_orders::{Listing, Work};
 
-const MAX_PAGE_KEYS: i64 = 10_000;
+const MAX_PAGE_KEYS: i64 = Listing::MOST_KEYS as i64;
 const FULL_PAGE_BYTES: usize = 1 << 20;
 /// One call looks no further for keys, so that it is quick in a nearly empty store too.
 const MAX_PAGE_PARTITIONS: usize = 64;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_commands::{Call, Pattern, Rejection, ServerCommand};
+use tenure_orders::{Step, Transaction, Work};
 use tenure_resp::{Limits, Reply, Request, parse_integer};
 
 use super::cluster::host_and_port;
@@ -13,6 +14,7 @@ use super::common::{OK, Replied, encode, is, subcommand, unknown_subcommand};
 use crate::client::{Connection, Port};
 use crate::heat::Hottest;
 use crate::metrics;
+use crate::routing::{MALFORMED_REPLY, ask};
 use crate::state::Front;
 use crate::state::slow_log;
 
@@ -28,6 +30,16 @@ pub fn answer_stateless(command: ServerCommand, request: &Request, reply: &mut R
 
 /// `TIME`. Clients make deadlines of it, so it counts a pause of this machine (S11).
 pub async fn time(front: &Rc<Front>, connection: &Connection, _: &Call) -> Replied {
+    if front.config.is_gateway() {
+        // Only a store can confirm it.
+        let work = Work::Transaction(Transaction::new(Vec::new(), vec![Step::Time]).into());
+        let answer = ask(front, 0, work).await?;
+        let time = answer.as_array().and_then(|steps| steps.first()?.as_array()).ok_or(MALFORMED_REPLY)?;
+        return Ok(encode(front, connection, |reply| {
+            reply.array(time.len());
+            time.iter().for_each(|part| reply.bulk_or_null(part.as_bytes().map(|part| &part[..])));
+        }));
+    }
     let time = front.backend.confirmed_time_ms(TIME_PATIENCE).await;
     let time = time.map_err(|error| front.encode_error(format_args!("TRYAGAIN {error}")))?;
     Ok(encode(front, connection, |reply| tenure_commands::answer_time(time, reply)))
@@ -78,6 +90,8 @@ pub fn config(front: &Front, request: &Request, reply: &mut Reply<'_>) {
 pub async fn info(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
     let config = &front.config;
     let is_cluster = connection.port == Port::Cluster;
+    let port =
+        if config.is_gateway() { connection.ends.local.port() } else { host_and_port(&config.advertise).1 };
     let mut fields = vec![
         ("Server", "redis_version", COMPATIBLE_VERSION.to_owned()),
         ("Server", "server_name", "tenure".to_owned()),
@@ -85,13 +99,13 @@ pub async fn info(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
         ("Server", "redis_mode", if is_cluster { "cluster" } else { "standalone" }.to_owned()),
         ("Server", "run_id", front.config.id.to_string()),
         ("Server", "pool_id", format!("{:032x}", front.layout.pool_id)),
-        ("Server", "tcp_port", host_and_port(&config.advertise).1.to_string()),
+        ("Server", "tcp_port", port.to_string()),
         ("Server", "threads", config.threads.to_string()),
         ("Server", "uptime_in_seconds", front.started.elapsed().as_secs().to_string()),
         ("Persistence", "loading", "0".to_owned()),
         ("Replication", "role", "master".to_owned()),
         ("Replication", "connected_slaves", "0".to_owned()),
-        ("Cluster", "cluster_enabled", u8::from(is_cluster).to_string()),
+        ("Cluster", "cluster_enabled", u8::from(connection.port != Port::AnyKey).to_string()),
     ];
     let readings = metrics::read(front);
     fields.extend(readings.iter().map(|reading| (reading.section, reading.name, reading.value.to_string())));

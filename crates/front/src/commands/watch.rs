@@ -43,7 +43,8 @@ pub fn breach(session: &Session, pending: &Pending) -> Option<&'static str> {
 /// The error for a client that may not watch. redis-rs reconnects unnoticed as a cluster client, and in RESP3.
 /// node-redis's cluster client routes a transaction anew, and redis-py's health check reconnects.
 pub fn prohibition(front: &Front, connection: &Connection) -> Option<Bytes> {
-    let (session, is_cluster) = (connection.session.borrow(), connection.port == Port::Cluster);
+    let session = connection.session.borrow();
+    let is_cluster = connection.port == Port::Cluster || front.maps.were_given_to(&session.library);
     if session.always_watches() && session.is_name_repeated {
         return None;
     }

@@ -22,11 +22,11 @@ const REPEAT: Duration = Duration::from_secs(1);
 /// Turning clients away ends with a new plan, with a beat that lands, or when the news is not repeated.
 const NEWS_LIFETIME: Duration = Duration::from_secs(3);
 
-/// Tells `node`, at the other end of `channel`, whenever the routes do not have it alive.
+/// Tells `node`, at the other end of `channel`, whenever the routes do not have it alive. A gateway would not be believed.
 pub async fn announce(front: &Front, channel: &Channel, node: NodeId) -> Result<Infallible, Failure> {
     let placement = &front.placement;
     loop {
-        placement.changed.until(|| !placement.routes().is_alive(node)).await;
+        placement.changed.until(|| !front.config.is_gateway() && !placement.routes().is_alive(node)).await;
         channel.notify(Notice::Replaced { plan_version: placement.routes().version });
         sleep(REPEAT).await;
     }

@@ -8,11 +8,13 @@ use futures_util::future::{try_join, try_join3};
 use tenure_host::{hooks, now, sleep};
 use tenure_orders::handshake::{self, Callee};
 use tenure_orders::link::SILENCE_PATIENCE;
+use tenure_orders::login::{self, Purpose};
 use tenure_orders::{Answer, Answered, Failure, NodeId};
 
 use super::{cut_off, receiving, sending};
 use crate::channel::Channel;
-use crate::replies::settle;
+use crate::config::Credentials;
+use crate::replies::settle_forwarded;
 use crate::state::Front;
 
 /// An owner that owes answers is given up after this long without one, once the routes say that it is dead.
@@ -26,7 +28,10 @@ pub async fn dial(front: &Front, channel: &Channel, node: NodeId, address: &str)
     let mut reached = false;
     let converse = async {
         let callee = Callee { pool: front.layout.pool_id, node };
-        let stream = handshake::dial(address, &front.config.peer_secrets, callee).await?;
+        let stream = match &front.config.credentials {
+            Credentials::Node(secrets) => handshake::dial(address, secrets, callee).await?,
+            Credentials::Gateway(login) => login::dial(address, login, callee, Purpose::Orders).await?,
+        };
         reached = true;
         let send = try_join3(
             sending::send(front, channel, &stream),
@@ -43,7 +48,7 @@ pub async fn dial(front: &Front, channel: &Channel, node: NodeId, address: &str)
         // Else each try at a node beyond a split would add seconds to the time for which work is held.
         operation.held_since = operation.held_since.or(channel.quiet_since.get());
         let may_have_run = has_left && !hooks::sabotaged("S16.resend");
-        settle(
+        settle_forwarded(
             front,
             Answered::new(operation, if may_have_run { Answer::Unknown } else { Answer::Returned }),
         );
@@ -85,6 +90,9 @@ async fn notice_silence(front: &Front, channel: &Channel, node: NodeId) -> Resul
         // Counted in checks, so that this front's own pause is not held against the other node.
         let is_silent = has_not_answered && channel.heard_at.get() < began;
         silence = if is_silent { silence + SILENCE_CHECK } else { Duration::ZERO };
+        if is_silent && front.config.is_gateway() {
+            channel.partitions().into_iter().for_each(|partition| front.backend.doubt(partition));
+        }
         let is_alive = front.placement.routes().is_alive(node);
         if channel.given_up.get() || silence >= SILENCE_PATIENCE || has_not_answered && !is_alive {
             return Err(Failure::Silent);

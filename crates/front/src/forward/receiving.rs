@@ -10,7 +10,7 @@ use tenure_orders::wire::{self, Head, ToFront};
 use tenure_orders::{Answered, FREE_REPLY_BYTES, Failure};
 
 use crate::channel::Channel;
-use crate::replies::settle;
+use crate::replies::settle_forwarded;
 use crate::state::Front;
 
 /// An answer waits for room for no longer, so that its owner does not give this front up.
@@ -30,7 +30,7 @@ pub async fn receive(front: &Front, channel: &Channel, stream: &Stream) -> Resul
         match message {
             ToFront::Answer { id, answer } => {
                 channel.take_answered(id, answer, |operation, answer| {
-                    settle(front, Answered::new(operation, answer))
+                    settle_forwarded(front, Answered::new(operation, answer))
                 });
                 if long_bytes(head.reply_bytes()) > 0 {
                     channel.untaken_bytes.update(|bytes| bytes + head.reply_bytes());

@@ -38,10 +38,13 @@ pub async fn send(front: &Front, channel: &Channel, stream: &Stream) -> Result<I
         }
         put_notices(&mut writer);
         for id in batch.drain(..) {
+            if front.config.is_gateway() {
+                channel.arrange_escort(id);
+            }
             channel.leave(id, |operation, question| {
                 let permit = operation.order.writes().then(|| prepare_write(front, channel, operation));
-                let order = &operation.order;
-                wire::put_order(&mut writer.output, id, order, question.unwrap_or(&order.work), permit);
+                let work = question.unwrap_or(operation.work_to_send());
+                wire::put_order(&mut writer.output, id, &operation.order, work, permit);
             });
             if writer.is_full() {
                 writer.flush(&[]).await?;

@@ -1,11 +1,13 @@
 //! The way up: from an operation's answer to whoever waits for it. Nothing here starts any work.
 
 mod client;
+mod covers;
 mod operations;
 mod refusals;
 mod timing;
 
 pub use client::{answer, answer_now, charge};
-pub use operations::{conclude, not_sent, settle, settle_batch};
+pub use covers::answer_from_cover;
+pub use operations::{conclude, not_sent, settle_batch, settle_forwarded};
 pub use refusals::refuse;
 pub use timing::note_latency;

@@ -2,11 +2,14 @@
 
 use bytes::Bytes;
 use tenure_host::hooks;
-use tenure_orders::{Answer, Answered, Work};
+use tenure_orders::{Answer, Answered, Order, Work};
+use tenure_resp::Reply;
 
 use super::client;
+use super::covers::end_covers;
 use super::refusals::refuse;
 use super::timing::note_latency;
+use crate::escort::Escort;
 use crate::operation::{Operation, Origin};
 use crate::state::Front;
 
@@ -19,9 +22,23 @@ pub fn settle_batch(front: &Front, batch: &mut Vec<Answered<Operation>>) {
     batch.drain(..).for_each(|answered| settle(front, answered));
 }
 
+/// As [`settle`], for one that was on a channel.
+#[inline]
+pub fn settle_forwarded(front: &Front, mut answered: Answered<Operation>) {
+    let order = &mut answered.ordered.order;
+    if order.session != Order::RELAYED {
+        return settle(front, answered);
+    }
+    order.session = front.channels.shared_session;
+    match answered.answer {
+        Answer::Reply(_) => give(front, answered),
+        _ => front.lanes.stall(order.partition, Some(answered.ordered)),
+    }
+}
+
 /// Takes back an operation that was in flight.
 #[inline]
-pub fn settle(front: &Front, answered: Answered<Operation>) {
+fn settle(front: &Front, answered: Answered<Operation>) {
     front.lanes.note_back(answered.ordered.order.partition);
     match answered.answer {
         Answer::Reply(_) => give(front, answered),
@@ -43,7 +60,9 @@ fn settle_without_reply(front: &Front, mut operation: Box<Operation>, answer: An
             prepare_repeat(&mut operation);
             None
         }
-        Answer::Overtaken if std::mem::replace(&mut operation.was_overtaken, true) => {
+        Answer::Overtaken
+            if std::mem::replace(&mut operation.was_overtaken, true) && !front.config.is_gateway() =>
+        {
             Some(not_sent(&operation, OVERTAKEN))
         }
         Answer::Overtaken | Answer::Returned => None,
@@ -56,6 +75,7 @@ fn settle_without_reply(front: &Front, mut operation: Box<Operation>, answer: An
     hooks::probe("front: work came back");
     if !operation.order.is_repeat() {
         (operation.order.sending, operation.number) = (None, None);
+        operation.void_covers();
     }
     front.lanes.stall(partition, Some(operation));
 }
@@ -87,7 +107,10 @@ pub fn conclude(front: &Front, operation: Box<Operation>, answer: Answer) {
 }
 
 #[inline]
-fn give(front: &Front, answered: Answered<Operation>) {
+fn give(front: &Front, mut answered: Answered<Operation>) {
+    if let Some(Escort::Covering(_, covers)) = answered.ordered.escort.take().as_deref() {
+        end_covers(front, covers, &mut answered.answer);
+    }
     if is_put_off(front, &answered) {
         return put_off(front, answered.ordered);
     }
@@ -117,6 +140,12 @@ fn give(front: &Front, answered: Answered<Operation>) {
             }
         }
         (Origin::Task(awaited), answer) => {
+            let answer = match (answer, long_value) {
+                (Answer::Reply(header), Some(value)) => {
+                    Answer::Reply([&header[..], &value, Reply::BULK_END].concat().into())
+                }
+                (answer, _) => answer,
+            };
             awaited.answer.set(Some(answer));
             awaited.answered.notify();
         }

@@ -1,11 +1,13 @@
 //! Following changes of the routes, and of what the backend serves.
 
+use std::rc::Rc;
+
 use tenure_orders::{PartitionId, Routes};
 
 use crate::state::Front;
 use crate::state::placement::Presence;
 
-pub fn follow_routes(front: &Front, routes: Routes) {
+pub fn follow_routes(front: &Front, routes: impl Into<Rc<Routes>>) {
     front.placement.follow(routes.into(), front.layout);
     front.maps.forget();
     front.cut_off_until.take();

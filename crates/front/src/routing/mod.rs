@@ -5,6 +5,7 @@ mod changes;
 mod destination;
 mod doubts;
 mod given_up;
+mod relaying;
 mod stalls;
 mod submit;
 
@@ -18,6 +19,7 @@ pub use ask::{MALFORMED_REPLY, ask, ask_for, probe};
 pub use changes::{connect_to_watched_nodes, follow_presences, follow_routes};
 pub use destination::{moved, redirect, relay_for};
 pub use given_up::{HALF_CLOSE, STALE, gives_up_waiting, is_given_up};
+pub use relaying::{relay, submit_shared};
 pub use submit::submit;
 
 pub fn start(front: &Rc<Front>) {

@@ -12,7 +12,7 @@ use super::given_up::{STALE, gives_up_waiting};
 use super::submit::{submit, way_for};
 use crate::client::Port;
 use crate::operation::{Operation, Origin};
-use crate::replies::{conclude, not_sent};
+use crate::replies::{answer_from_cover, conclude, not_sent};
 use crate::state::Front;
 use crate::state::lanes::{Lane, SHORTEST_PAUSE, Stall, Way};
 use tenure_orders::Answer;
@@ -51,10 +51,16 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
     let mut held = Vec::with_capacity(stall.held.len());
     let is_drained = lanes.with(partition, |lane| lane.in_flight == 0);
     for mut operation in stall.held {
+        if let Some(cover) =
+            operation.cover().filter(|_| operation.is_in_doubt && is_drained && !hooks::sabotaged("S25"))
+        {
+            answer_from_cover(front, operation, &cover);
+            continue;
+        }
         let answer = match operation.is_in_doubt {
             // Only when all is back is it known which of the writes behind it have run.
             true if !is_drained => None,
-            true if is_overtaken(&operation) => Some(Answer::Unknown),
+            true if !front.config.is_gateway() && is_overtaken(&operation) => Some(Answer::Unknown),
             _ => {
                 operation.is_in_doubt = false;
                 reason_to_give_up(front, &operation, now).map(|refusal| not_sent(&operation, refusal))

@@ -10,7 +10,8 @@ use tenure_commands::{Access, Call, ServerCommand};
 use tenure_host::{Instant, latest_reading, now};
 use tenure_resp::Request;
 
-use crate::client::{Connection, Intake, Timer};
+use crate::client::{Connection, Intake, Port, Timer};
+use crate::state::Front;
 
 /// TCP sends a hang-up in the segment of the last bytes if they leave room, and a proxy passes it on at once...
 const AFTER_FEW_BYTES: Duration = Duration::from_micros(500);
@@ -22,7 +23,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(50);
 
 /// Whether the request that has just been read, or unparked, must wait. If so, it is parked.
 #[inline]
-pub(super) fn holds(connection: &Connection, request: &Request) -> bool {
+pub(super) fn holds(front: &Front, connection: &Connection, request: &Request) -> bool {
     let unread_bytes = connection.input.borrow().bytes();
     let has_followers = unread_bytes > 0 || connection.is_readable();
     if !connection.lateness.note_request(latest_reading(), !connection.owes_replies(), has_followers)
@@ -30,7 +31,10 @@ pub(super) fn holds(connection: &Connection, request: &Request) -> bool {
     {
         return false;
     }
-    let Some(call) = Call::new(request.clone()).ok().filter(|call| may_write(connection, call)) else {
+    let Some(call) = Call::new(request.clone())
+        .ok()
+        .filter(|call| may_write(connection, call) && may_be_overtaken(front, connection, call))
+    else {
         return false;
     };
     connection.parked.set(Some(Box::new(call)));
@@ -52,6 +56,18 @@ fn may_write(connection: &Connection, call: &Call) -> bool {
         None => !is_queued && call.access() != Access::Read,
         Some(command) => command == Exec || !is_queued && matches!(command, Eval | FlushAll),
     }
+}
+
+/// A client on a gateway's own machine has no other way to the cluster, and S23 orders its writes. It waits only for the
+/// sake of a proxy that may stand between the two, and only if there is a write that it could land behind.
+fn may_be_overtaken(front: &Front, connection: &Connection, call: &Call) -> bool {
+    if connection.port != Port::Gateway || !connection.address.is_loopback() {
+        return true;
+    }
+    let slot =
+        if call.key_count() > 0 { call.slot().ok() } else { connection.session.borrow().transaction.slot };
+    let since = connection.lateness.silent_since.get();
+    slot.is_none_or(|slot| front.last_writes.has_another_since(connection, slot, since))
 }
 
 fn await_a_segment(connection: &Connection, since: Instant) {

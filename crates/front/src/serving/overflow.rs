@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use tenure_host::{Listener, PendingCallers, Room, Stream, room, spawn};
 use tenure_orders::handshake::is_hello;
+use tenure_orders::login::Hello;
 use tenure_resp::{Parser, Request};
 
 use super::accepting::next_connection;
@@ -41,8 +42,8 @@ pub fn admit_if_peer(front: &Rc<Front>, pending_callers: &PendingCallers, stream
 
 /// `None` unless the caller has proved to be a node, and is being served.
 async fn identify_peer(front: Rc<Front>, stream: Rc<Stream>) -> Option<()> {
-    let hello = first_request(&stream).await.filter(is_hello)?;
-    front.backend.admit_peer(stream, hello).await.then_some(())
+    let hello = first_request(&stream).await.filter(|it| is_hello(it) && Hello::parse(it).is_none())?;
+    front.backend.admit_peer(stream, hello, false).await.then_some(())
 }
 
 async fn first_request(stream: &Stream) -> Option<Request> {

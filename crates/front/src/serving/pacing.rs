@@ -101,6 +101,7 @@ pub(super) fn end_request(connection: &Connection) {
 #[inline]
 pub(super) fn rest(connection: &Connection) {
     connection.input.borrow_mut().let_go_of_arena();
+    connection.lift_refusals();
     connection.pacing.pass.borrow_mut().take_if(|pass| pass.bytes() <= TINY_BYTES);
 }
 

@@ -61,7 +61,7 @@ fn visit(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &TimeSlice)
         let mut most_bytes = None;
         if connection.takes_requests() {
             if let Some(call) = connection.parked.take() {
-                if !late::holds(connection, call.request()) {
+                if !late::holds(front, connection, call.request()) {
                     commands::run(front, connection, *call);
                 }
                 pacing::end_request(connection);
@@ -69,7 +69,7 @@ fn visit(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &TimeSlice)
             }
             if let Some(request) = connection.next_request().transpose() {
                 front.counters.commands.add();
-                if !request.as_ref().is_ok_and(|request| late::holds(connection, request)) {
+                if !request.as_ref().is_ok_and(|request| late::holds(front, connection, request)) {
                     commands::dispatch(front, connection, request);
                 }
                 pacing::end_request(connection);

@@ -5,6 +5,7 @@ pub mod counters;
 pub mod doubts;
 mod glide_names;
 pub mod lanes;
+mod last_writes;
 pub mod maps;
 pub mod placement;
 pub mod slow_log;
@@ -25,6 +26,7 @@ use self::counters::Counters;
 use self::doubts::Doubts;
 use self::glide_names::GlideNames;
 use self::lanes::Lanes;
+use self::last_writes::LastWrites;
 use self::maps::Maps;
 use self::placement::Placement;
 use self::slow_log::SlowLog;
@@ -39,7 +41,7 @@ use crate::latency::Latencies;
 use crate::operation::Operations;
 
 pub struct Front {
-    pub(crate) config: Config,
+    pub config: Config,
     pub(crate) layout: Layout,
     pub(crate) backend: Rc<dyn Backend>,
     /// The backend's next batch.
@@ -51,13 +53,14 @@ pub struct Front {
     pub(crate) clients: Clients,
     pub(crate) placement: Placement,
     pub(crate) lanes: Lanes,
+    pub(crate) last_writes: LastWrites,
     pub(crate) channels: Channels,
     pub(crate) doubts: Doubts,
     pub(crate) waking: Waking,
     pub(crate) maps: Maps,
     pub(crate) glide_names: GlideNames,
     pub(crate) sweepers: Sweepers,
-    pub(crate) heat: Rc<Heat>,
+    pub heat: Rc<Heat>,
     pub(crate) counters: Counters,
     pub(crate) latencies: Latencies,
     pub(crate) slow_log: SlowLog,
@@ -77,6 +80,7 @@ impl Front {
             clients: Clients::new(config.client_buffer_bytes, Flight::new(backend.clone())),
             placement: Placement::new(routes, partitions),
             lanes: Lanes::new(partitions),
+            last_writes: LastWrites::default(),
             channels: Channels::new(),
             doubts: Doubts::default(),
             waking: Waking::default(),
@@ -100,10 +104,27 @@ impl Front {
             Err("leaving")
         } else if self.is_cut_off() {
             Err("cut off from the pool")
-        } else if !routes.is_alive(self.config.id) {
+        } else if !self.config.is_gateway() && !routes.is_alive(self.config.id) {
             Err("not yet in the plan")
         } else {
             routes.is_complete.then_some(()).ok_or("some slots have no owner")
+        }
+    }
+
+    pub fn routes(&self) -> Rc<Routes> {
+        self.placement.routes().clone()
+    }
+
+    pub fn routes_changed(&self) -> &Signal {
+        &self.placement.changed
+    }
+
+    /// For a gateway's order, which does not pass through this front.
+    #[inline]
+    pub fn note_request(&self, order: &Order) {
+        self.heat.note_visit();
+        if order.work.key_count() > 0 && !order.work.is_keyless() {
+            self.heat.count(order.slot, order.work.key(0), !order.writes());
         }
     }
 

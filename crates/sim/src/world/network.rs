@@ -211,6 +211,11 @@ impl Network {
         Some((id, state.pipes[id].to))
     }
 
+    /// Whether the other end's hang-up has arrived.
+    pub(super) fn has_ended(&self, sending: PipeId) -> bool {
+        self.state.borrow().pipes[sending ^ 1].ended
+    }
+
     pub(super) fn attach(&self, world: &World, sending: PipeId, endpoint: Endpoint) {
         let pipe = &mut self.state.borrow_mut().pipes[sending ^ 1];
         pipe.reader = Some(endpoint);

@@ -350,6 +350,10 @@ impl Host for Machine {
         }
     }
 
+    fn has_hung_up(&self, socket: SocketId) -> bool {
+        self.pipe(socket).is_ok_and(|pipe| self.world.network.has_ended(pipe))
+    }
+
     fn wake_handle(&self) -> Arc<dyn WakeHandle> {
         self.bell.clone()
     }

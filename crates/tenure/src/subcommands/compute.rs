@@ -72,10 +72,7 @@ enum CachePolicy {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    // Part-used huge pages would add to what the cache's budget allows.
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
-        tracing::debug!(%error, "huge pages stay on");
-    }
+    process::disable_huge_pages();
     process::survive_reload_signal();
     let running = Arc::new(OnceLock::<Handle>::new());
     let (to_stop, mut leaving) = (running.clone(), false);

@@ -5,6 +5,7 @@ mod add_memory;
 mod check;
 mod compute;
 mod dev;
+mod gateway;
 mod init;
 mod memory;
 mod migrate;
@@ -28,6 +29,8 @@ pub enum Subcommand {
     Init(init::Args),
     /// Run a compute node, which joins the cluster by starting
     Compute(compute::Args),
+    /// Run a gateway: one address for the whole cluster
+    Gateway(gateway::Args),
     /// Show the nodes, their load and the pool's fill
     Status(status::Args),
     /// Show the same, live
@@ -56,7 +59,7 @@ pub enum Subcommand {
 
 impl Subcommand {
     pub fn is_node(&self) -> bool {
-        matches!(self, Subcommand::Memory(_) | Subcommand::Compute(_))
+        matches!(self, Subcommand::Memory(_) | Subcommand::Compute(_) | Subcommand::Gateway(_))
     }
 
     /// Whether its output is all that it is for, so that it has not failed if the reader stops early.
@@ -70,6 +73,7 @@ impl Subcommand {
             Subcommand::Memory(args) => memory::run(args)?,
             Subcommand::Init(args) => init::run(args)?,
             Subcommand::Compute(args) => compute::run(args)?,
+            Subcommand::Gateway(args) => gateway::run(args)?,
             Subcommand::Status(args) => status::run(args)?,
             Subcommand::Top(args) => top::run(args)?,
             Subcommand::Check(args) => check::run(args)?,

@@ -5,6 +5,7 @@ mod costly;
 mod cut_off;
 mod fleet_health;
 mod forwarding;
+mod gateway;
 mod given_up;
 mod hot_keys;
 mod inspection;

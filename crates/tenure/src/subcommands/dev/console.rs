@@ -37,9 +37,10 @@ impl Console {
         Ok(console)
     }
 
-    pub fn welcome(&mut self, port: u16) -> String {
+    pub fn welcome(&mut self, port: u16, gateway_port: u16) -> String {
         format!(
-            "{nodes}\nThe cluster is ready. Connect with any Redis Cluster client:\n  valkey-cli -c -p {port}\n\
+            "{nodes}\nThe cluster is ready. Connect to its gateway with any Redis client:\n  valkey-cli -p {gateway_port}\n\
+             or straight to the nodes with a cluster client:\n  valkey-cli -c -p {port}\n\
              Watch it:\n  tenure top --pool {pool}\nData and logs are in {directory}.\n\n{HELP}",
             nodes = self.list().unwrap_or_default(),
             pool = self.fleet.pool(),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::Result;
-use tenure_fleet::{Config, Fleet, NodeId};
+use tenure_fleet::{Config, Fleet, Gateway, NodeId, Port};
 
 use self::console::Console;
 use crate::{flags, process, volatility};
@@ -29,6 +29,9 @@ pub struct Args {
     /// The first compute node's port. The others follow it
     #[arg(long, default_value_t = 7000, value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
+    /// The gateway's port [default: the one before --port if that is free, or else any]
+    #[arg(long, value_name = "PORT")]
+    gateway_port: Option<u16>,
     /// Holds the data and the logs, from one run to the next
     #[arg(long, default_value = ".tenure")]
     dir: PathBuf,
@@ -72,13 +75,17 @@ pub fn run(args: Args) -> Result<()> {
         ..Config::new(env::current_exe()?, &args.dir)
     };
     say(&format!("Starting {} memory and {} compute nodes...", config.memory_nodes, config.compute_nodes));
-    let fleet = Fleet::start(config)?;
+    let mut fleet = Fleet::start(config)?;
+    let port = args
+        .gateway_port
+        .map_or_else(|| Port::reserve(args.port - 1).or_else(|_| Port::reserve(0)), Port::reserve)?;
+    let gateway = Gateway::start(&mut fleet, port, &[], &Default::default())?;
     if let Err(risk) = volatility::require_durable(&args.dir) {
         say(&format!("The data may be lost: {risk:#}."));
     }
     let mut console = Console::new(fleet, args.dir)?;
     started.store(true, Ordering::SeqCst);
-    say(&console.welcome(args.port));
+    say(&console.welcome(args.port, gateway.address().port()));
 
     thread::spawn(move || forward_lines(&sender));
     loop {
@@ -92,7 +99,7 @@ pub fn run(args: Args) -> Result<()> {
             Err(RecvTimeoutError::Timeout) => console.new_crashes().iter().for_each(|crash| say(crash)),
         }
     }
-    drop(console);
+    drop((gateway, console));
     say("Stopped. The data is kept for the next run.");
     Ok(())
 }

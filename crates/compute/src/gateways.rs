@@ -1,0 +1,56 @@
+//! Admitting gateways.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tenure_control::Control;
+use tenure_host::Stream;
+use tenure_orders::Failure;
+use tenure_orders::handshake::{self, Callee};
+use tenure_orders::login::{Hello, Purpose};
+use tenure_owner::{Owner, Trust};
+
+use crate::followers::{Followers, check_fitness};
+use crate::node::OwnFront;
+
+/// A gateway has one channel to a node, and may follow it too.
+const MOST_CONNECTIONS: usize = 16_384;
+
+pub struct Gateways {
+    owner: Rc<Owner<OwnFront>>,
+    control: Control,
+    followers: Followers,
+    pub connections: Cell<usize>,
+}
+
+impl Gateways {
+    pub fn new(owner: Rc<Owner<OwnFront>>, control: Control) -> Rc<Gateways> {
+        Rc::new(Gateways { owner, control, followers: Followers::default(), connections: Cell::new(0) })
+    }
+
+    /// For a client that has said that it is a gateway. Returns when it has gone.
+    pub async fn serve(self: Rc<Self>, stream: Rc<Stream>, hello: Hello, me: Callee, is_logged_in: bool) {
+        let (front, purpose) = (self.owner.neighbour.get(), hello.purpose);
+        self.connections.update(|count| count + 1);
+        let admission = async {
+            if !is_logged_in {
+                return Err(Failure::Refused("NOAUTH Authentication required.".into()));
+            } else if self.connections.get() > MOST_CONNECTIONS {
+                return Err(Failure::Refused("ERR max number of gateways reached".into()));
+            } else if purpose == Purpose::Bulletins {
+                check_fitness(&front, &self.control)?;
+            }
+            hello.accept(&stream, me).await
+        };
+        match (admission.await, purpose) {
+            (Err(failure), _) => handshake::refuse(&stream, failure).await,
+            (Ok(()), Purpose::Orders) => self.owner.serve(&stream, Trust::Gateway).await,
+            (Ok(()), Purpose::Bulletins) => {
+                let time_ms = || self.owner.store.clock().time().latest_ms;
+                let Err(failure) = self.followers.serve(&front, &self.control, time_ms, &stream).await;
+                tracing::debug!("a gateway no longer follows this node: {failure}");
+            }
+        }
+        self.connections.update(|count| count - 1);
+    }
+}

@@ -1,0 +1,105 @@
+//! S24: a gateway has the rights of its login, and no more.
+
+use std::fs;
+use std::io::{Read, Write};
+
+use bytes::{BufMut, BytesMut};
+use tempfile::TempDir;
+use tenure_fleet::{ClientOptions, Gateway, Port};
+use tenure_resp::{Value, key_slot, write_request};
+
+use crate::support::{Cluster, Wire, encode, error_code, is_end, ok};
+
+fn hello([pool, node]: [u128; 2], versions: &str) -> BytesMut {
+    let (mut hello, body) = (BytesMut::new(), [&pool.to_le_bytes()[..], &node.to_le_bytes(), &[0]].concat());
+    write_request(&mut hello, &[b"TENURE.PEER", versions.as_bytes(), &body]);
+    hello
+}
+
+fn message(kind: u8, rest: &[u8]) -> Vec<u8> {
+    [&(rest.len() as u32 + 1).to_le_bytes()[..], &[kind], rest].concat()
+}
+
+fn read_order(kind: u8, slot: u16, work: &[u8]) -> Vec<u8> {
+    let mut rest = vec![0; 8];
+    rest.put_u16_le(slot);
+    rest.put_u64_le(1);
+    message(kind, &[&rest, &[0, 0][..], work].concat())
+}
+
+#[test]
+fn it_needs_a_clients_password_and_not_the_secret_and_makes_nobody_an_admin() {
+    let directory = TempDir::new().unwrap();
+    let [password, secret] = ["password", "secret"].map(|name| {
+        fs::write(directory.path().join(name), name.repeat(8)).unwrap();
+        directory.path().join(name).display().to_string()
+    });
+    let options = ClientOptions { password: Some("password".repeat(8)), ..ClientOptions::default() };
+    let mut config = tenure_fleet::Config::new(env!("CARGO_BIN_EXE_tenure"), directory.path());
+    config.memory_flags = vec!["--secret-file".into(), secret];
+    config.init_flags = config.memory_flags.clone();
+    config.compute_flags = [&config.memory_flags[..], &["--password-file".into(), password.clone()]].concat();
+    config.client = options.clone();
+    let mut fleet = tenure_fleet::Fleet::start(config).unwrap();
+
+    let mut start =
+        |flag, options| Gateway::start(&mut fleet, Port::reserve(0).unwrap(), &[flag, &password], options);
+    let no_options = ClientOptions::default();
+    let (guarded, open) =
+        (start("--password-file", &options).unwrap(), start("--cluster-password-file", &no_options).unwrap());
+    assert_eq!(error_code(&Wire::connect(guarded.address()).call("GET key")), Some("NOAUTH"));
+    let replies =
+        Wire::connect(open.address()).pipeline(&["SET key 1", "AUTH admin any", "FLUSHALL"]).unwrap();
+    assert_eq!(Vec::from_iter(replies.iter().map(error_code)), [None, Some("WRONGPASS"), Some("NOPERM")]);
+
+    let mut stranger = Wire::connect(fleet.compute_addresses()[0]);
+    stranger.stream.write_all(&hello([0, 0], "4")).unwrap();
+    assert_eq!(error_code(&stranger.receive().unwrap()), Some("NOAUTH"));
+}
+
+#[test]
+fn a_message_that_no_client_could_cause_ends_the_channel() {
+    const OPENING: u8 = 65;
+    let cluster = Cluster::start(1, 1);
+    let (mut client, slot) = (cluster.connect(0), key_slot(b"key"));
+    assert_eq!(client.call("SET key value"), ok());
+    let identity = client.pool_and_node();
+    // Whether a read behind it is answered.
+    let is_tolerated = |first: &[u8]| {
+        let (mut stream, mut input, mut buffer) = (cluster.connect(0).stream, Vec::new(), [0; 256]);
+        stream.write_all(&hello(identity, "4")).unwrap();
+        stream.read_exact(&mut buffer[..5]).unwrap();
+        assert_eq!(buffer[0], b'+');
+        _ = stream.write_all(
+            &[&message(OPENING, &[7; 32]), first, &read_order(0, slot, &encode(&["GET key"]))].concat(),
+        );
+        while !input.windows(5).any(|bytes| bytes == b"value") {
+            match stream.read(&mut buffer) {
+                Ok(0) => return false,
+                Ok(count) => input.extend_from_slice(&buffer[..count]),
+                Err(error) => return !is_end(&error),
+            }
+        }
+        true
+    };
+    let page_of = |keys: u32| read_order(4, slot, &[&[0; 4], &keys.to_le_bytes()[..], &[0; 2]].concat());
+    assert!(is_tolerated(&page_of(10)));
+    for (what, bytes) in [
+        ("news of the node's death", message(64, &[0xff; 8])),
+        ("a second opening", message(OPENING, &[8; 32])),
+        ("a key of another partition", read_order(0, slot ^ 8192, &encode(&["GET key"]))),
+        ("an admin's command", read_order(0, slot, &encode(&["FLUSHALL"]))),
+        ("a write that passes for a read", read_order(0, slot, &encode(&["DEL key"]))),
+        ("too large a page", page_of(u32::MAX)),
+        ("too many steps", read_order(3, slot, &[vec![0; 4], vec![2; 200_000]].concat())),
+        ("too long an order", [&(100_u32 << 20).to_le_bytes()[..], &[0]].concat()),
+        ("an order that never ends", [&(20_u32 << 20).to_le_bytes()[..], &[0]].concat()),
+    ] {
+        assert!(!is_tolerated(&bytes), "{what}");
+    }
+    assert_eq!(client.call("DBSIZE"), Value::Integer(1));
+
+    let mut older = cluster.connect(0);
+    older.stream.write_all(&hello(identity, "3")).unwrap();
+    assert!(format!("{:?}", older.receive().unwrap()).contains("another version"));
+}
