@@ -69,6 +69,10 @@ pub trait Host {
     /// A clock that keeps running while the process or machine is suspended.
     fn now(&self) -> Instant;
     fn wall_ms(&self) -> u64;
+    /// How long this thread has had a core, so far.
+    fn time_running(&self) -> std::time::Duration {
+        Default::default()
+    }
     /// The same for all processes that share a kernel, and so a wall clock.
     fn machine(&self) -> u128;
     /// Bits that no client can predict.
@@ -106,6 +110,10 @@ pub trait Host {
 
 pub fn room() -> Room {
     runtime::with(|core| core.host.room())
+}
+
+pub fn time_running() -> std::time::Duration {
+    runtime::with(|core| core.host.time_running())
 }
 
 pub fn random() -> u128 {

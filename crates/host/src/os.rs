@@ -220,6 +220,10 @@ impl Host for Os {
         Instant(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
     }
 
+    fn time_running(&self) -> Duration {
+        clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it counts from zero")
+    }
+
     fn wall_ms(&self) -> u64 {
         UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
     }

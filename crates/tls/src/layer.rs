@@ -199,6 +199,10 @@ impl Host for Layer {
         self.os.now()
     }
 
+    fn time_running(&self) -> std::time::Duration {
+        self.os.time_running()
+    }
+
     fn wall_ms(&self) -> u64 {
         self.os.wall_ms()
     }
