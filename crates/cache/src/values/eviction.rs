@@ -53,8 +53,12 @@ impl Values {
             count => worth(count, span),
         };
         let limit = self.bytes().max(self.budget);
-        let room = self.free_room(span).or_else(|| self.contest(span, claim));
-        if let Some(hole) = room {
+        let may_have_room = self.bytes() + span <= self.budget || self.arena.spare_for(span).is_some();
+        let room = if may_have_room { self.free_room(span) } else { None };
+        if room.is_none() && self.declines(claim) {
+            return;
+        }
+        if let Some(hole) = room.or_else(|| self.contest(span, claim)) {
             self.insert(hole, candidate);
             self.ghosts.remove(candidate.name);
             self.ghosts.approach(self.ghost_allowance());
@@ -143,14 +147,13 @@ impl Values {
         })
     }
 
+    fn declines(&mut self, claim: f32) -> bool {
+        self.declined = self.declined.wrapping_add((claim <= self.bar).into());
+        claim <= self.bar && !self.declined.is_multiple_of(DECLINES_PER_SEARCH)
+    }
+
     /// Makes a hole at the expense of entries worth less than `claim`.
     fn contest(&mut self, span: usize, claim: f32) -> Option<Location> {
-        if claim <= self.bar {
-            self.declined = self.declined.wrapping_add(1);
-            if !self.declined.is_multiple_of(DECLINES_PER_SEARCH) {
-                return None;
-            }
-        }
         if !self.is_large(span) {
             return self.displace(span, claim, Self::free_room);
         }

@@ -1,6 +1,6 @@
 //! Finds entries by hash. Each owner has its own table, so forgetting an owner is dropping its table.
 //!
-//! A table is a set of linear-probing shards. A shard is resized alone and from its slots alone, so no
+//! A table is a set of ordered linear-probing shards. A shard is resized alone and from its slots alone, so no
 //! resize touches an entry or takes long, however large the table.
 
 use rustc_hash::FxHashMap;
@@ -12,6 +12,7 @@ use crate::prefetch;
 
 pub(super) const TAG_BITS: u32 = u64::BITS - Location::BITS;
 const SHARD_ENTRIES: usize = 4096;
+const MOST_SPARE_SLOTS: usize = 16;
 const EMPTY: u64 = u64::MAX;
 
 /// What an entry is filed under. Different keys can have the same name.
@@ -48,68 +49,89 @@ fn tag_in(slot: u64) -> u32 {
     (slot >> Location::BITS) as u32
 }
 
-/// Slots are `tag:28 | location:36`. At least one is always empty, which ends every probe.
+/// Slots are `tag:28 | location:36`, in the order of their tags, and each is at its home or follows a run from there. So a
+/// search for an absent key is as short as any other. The last slot is always empty, which ends every search.
 struct Shard {
     slots: Box<[u64]>,
-    len: usize,
+    /// The slots after these only take what overflows.
+    homes: u32,
+    len: u32,
+}
+
+fn home(tag: u32, homes: u32) -> usize {
+    (tag as usize * homes as usize) >> TAG_BITS
 }
 
 impl Shard {
+    /// `slots` are in order.
     fn of(slots: impl Iterator<Item = u64> + Clone) -> Self {
-        let capacity = allocated((slots.clone().count() * 4 / 3 + 4) * size_of::<u64>()) / size_of::<u64>();
-        let mut shard = Self { slots: vec![EMPTY; capacity].into(), len: 0 };
-        slots.for_each(|slot| shard.insert(slot));
-        shard
+        let rounded = |slots: usize| allocated(slots * size_of::<u64>()) / size_of::<u64>();
+        let len = slots.clone().count();
+        let spare = (len / 8).clamp(2, MOST_SPARE_SLOTS);
+        let homes = (rounded(len * 4 / 3 + 4) - spare) as u32;
+        let placed = slots.scan(0, |free, slot| {
+            *free = home(tag_in(slot), homes).max(*free) + 1;
+            Some((*free - 1, slot))
+        });
+        let end = placed.clone().last().map_or(0, |(index, _)| index + 1);
+        let mut slots: Box<[u64]> = vec![EMPTY; rounded((end + 2).max(homes as usize + spare))].into();
+        placed.for_each(|(index, slot)| slots[index] = slot);
+        Self { slots, homes, len: len as u32 }
     }
 
     fn filled(&self) -> impl Iterator<Item = u64> + Clone {
         self.slots.iter().copied().filter(|&slot| slot != EMPTY)
     }
 
-    fn home(&self, tag: u32) -> usize {
-        (tag as usize * self.slots.len()) >> TAG_BITS
-    }
-
-    fn after(&self, index: usize) -> usize {
-        if index + 1 == self.slots.len() { 0 } else { index + 1 }
-    }
-
-    /// The first index on the tag's probe path that is empty or `wanted`.
-    fn probe(&self, tag: u32, mut wanted: impl FnMut(u64) -> bool) -> usize {
-        let mut index = self.home(tag);
-        while self.slots[index] != EMPTY && !wanted(self.slots[index]) {
-            index = self.after(index);
+    /// Where the slots with this tag begin, or would.
+    #[inline]
+    fn start(&self, tag: u32) -> usize {
+        let mut index = home(tag, self.homes);
+        while self.slots[index] < u64::from(tag) << Location::BITS {
+            index += 1;
         }
         index
     }
 
-    fn index_of(&self, slot: u64) -> Option<usize> {
-        Some(self.probe(tag_in(slot), |other| other == slot)).filter(|&index| self.slots[index] != EMPTY)
+    #[inline]
+    fn find(&self, tag: u32, mut is_wanted: impl FnMut(u64) -> bool) -> Option<usize> {
+        let mut index = self.start(tag);
+        while tag_in(self.slots[index]) == tag && self.slots[index] != EMPTY {
+            if is_wanted(self.slots[index]) {
+                return Some(index);
+            }
+            index += 1;
+        }
+        None
     }
 
-    fn insert(&mut self, slot: u64) {
-        self.slots[self.probe(tag_in(slot), |_| false)] = slot;
+    fn index_of(&self, slot: u64) -> Option<usize> {
+        self.find(tag_in(slot), |other| other == slot)
+    }
+
+    fn insert(&mut self, mut slot: u64) {
+        let mut index = self.start(tag_in(slot));
+        while slot != EMPTY {
+            slot = std::mem::replace(&mut self.slots[index], slot);
+            index += 1;
+        }
         self.len += 1;
     }
 
-    /// Closes the gap by moving back each later slot whose probe path crosses it.
+    /// Closes the gap with the later slots that are not at their homes.
     fn remove(&mut self, mut gap: usize) {
-        let mut index = self.after(gap);
-        while self.slots[index] != EMPTY {
-            let behind = |from: usize| index.wrapping_sub(from);
-            if behind(self.home(tag_in(self.slots[index]))) >= behind(gap) {
-                self.slots[gap] = self.slots[index];
-                gap = index;
-            }
-            index = self.after(index);
+        while self.slots[gap + 1] != EMPTY && home(tag_in(self.slots[gap + 1]), self.homes) <= gap {
+            self.slots[gap] = self.slots[gap + 1];
+            gap += 1;
         }
         self.slots[gap] = EMPTY;
         self.len -= 1;
     }
 
     fn keep_load_in_range(&mut self) {
-        let capacity = self.slots.len();
-        if (self.len + 1) * 6 > capacity * 5 || (self.len + 4) * 5 < capacity * 2 {
+        let (len, homes) = (self.len as usize, self.homes as usize);
+        let may_overflow = self.slots[self.slots.len() - 2] != EMPTY;
+        if len * 7 > homes * 6 || (len + 4) * 5 < homes * 2 || may_overflow {
             *self = Self::of(self.filled());
         }
     }
@@ -133,11 +155,11 @@ impl Table {
 
     fn edit<T>(&mut self, index: usize, change: impl FnOnce(&mut Shard) -> T) -> T {
         let shard = &mut self.shards[index];
-        self.len -= shard.len;
+        self.len -= shard.len as usize;
         self.slot_bytes -= size_of_val(&*shard.slots);
         let result = change(shard);
         shard.keep_load_in_range();
-        self.len += shard.len;
+        self.len += shard.len as usize;
         self.slot_bytes += size_of_val(&*shard.slots);
         result
     }
@@ -150,7 +172,7 @@ impl Table {
             *parent = Shard::of(parent.filled().filter(|slot| !moves(slot)));
             moved
         });
-        self.len += shard.len;
+        self.len += shard.len as usize;
         self.slot_bytes += size_of_val(&*shard.slots);
         self.shards.push(shard);
     }
@@ -179,14 +201,16 @@ impl Tables {
         Some(&table.shards[table.shard_index(name.tag)])
     }
 
+    #[inline]
     pub fn prefetch(&self, name: Name) {
-        self.shard(name).inspect(|shard| prefetch(&shard.slots[shard.home(name.tag)]));
+        self.shard(name).inspect(|shard| prefetch(&shard.slots[home(name.tag, shard.homes)]));
     }
 
+    #[inline(always)]
     pub fn find(&self, name: Name, mut is_key: impl FnMut(Location) -> bool) -> Option<Location> {
         let shard = self.shard(name)?;
-        let index = shard.probe(name.tag, |slot| tag_in(slot) == name.tag && is_key(Location::unpack(slot)));
-        Some(shard.slots[index]).filter(|&slot| slot != EMPTY).map(Location::unpack)
+        let index = shard.find(name.tag, |slot| is_key(Location::unpack(slot)))?;
+        Some(Location::unpack(shard.slots[index]))
     }
 
     pub fn insert(&mut self, name: Name, location: Location) {
