@@ -12,7 +12,6 @@ use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
-use smallvec::SmallVec;
 use tenure_cache::{Served, prefetch};
 use tenure_host::{Signal, hooks, sleep, spawn};
 use tenure_partition::{Clue, Error, Found, Key, KeyHash, Nominee, Partition, QuickLookup};
@@ -118,17 +117,11 @@ fn begin_all<O: Operation>(wanted: &mut Vec<Load<O>>, mut keep: impl FnMut(Readi
     let mut wanted = wanted.drain(..);
     while wanted.len() > 0 {
         let group = &wanted.as_slice()[..wanted.len().min(LOOKUPS_AT_ONCE)];
-        if group.len() > 1 {
-            for load in group {
-                load.partition().prefetch_index();
-                load.ownership.queues.borrow().lines.prefetch(load.line);
-            }
-            group.iter().for_each(|load| load.partition().prefetch_tail(load.hash));
-            group.iter().for_each(|load| load.partition().prefetch_directory(load.hash));
-            group.iter().for_each(|load| load.partition().prefetch_page(load.hash));
-        }
-        let clues: SmallVec<[Clue; LOOKUPS_AT_ONCE]> = group.iter().map(Load::clue).collect();
-        clues.iter().zip(&mut wanted).filter_map(|(&clue, load)| load.begin(clue)).for_each(&mut keep);
+        let clues = &mut [Clue::default(); LOOKUPS_AT_ONCE][..group.len()];
+        group.iter().for_each(|load| load.partition().prefetch_index(load.hash));
+        group.iter().zip(&mut *clues).for_each(|(load, clue)| *clue = load.clue());
+        group.iter().zip(&mut *clues).for_each(|(load, clue)| load.partition().follow(clue));
+        clues.iter().zip(&mut wanted).for_each(|(&clue, load)| load.begin(clue, &mut keep));
     }
 }
 
@@ -157,7 +150,7 @@ fn take_answers<O: Operation>(
             let queues = load.ownership.queues.borrow();
             load.partition().verify(queues.lines.key_of(load.line).0, load.hash, nominee, record)
         });
-        second_reads.extend(load.go_on(quick_lookup));
+        load.go_on(quick_lookup, |reading| second_reads.push(reading));
     }
 }
 
@@ -243,24 +236,21 @@ impl<O: Operation> Load<O> {
         self.partition().clue(self.ownership.queues.borrow().lines.key_of(self.line).0, self.hash)
     }
 
-    #[inline]
-    fn begin(self, clue: Clue) -> Option<Reading<O>> {
+    #[inline(always)]
+    fn begin(self, clue: Clue, keep: impl FnOnce(Reading<O>)) {
         // C12: the confirmation travels with the read.
         self.partition().confirm(self.ownership.shared.pool.moment());
         let quick_lookup = self.partition().quick_lookup(clue);
-        self.go_on(quick_lookup)
+        self.go_on(quick_lookup, keep);
     }
 
-    #[inline]
-    fn go_on(self, quick_lookup: QuickLookup) -> Option<Reading<O>> {
+    #[inline(always)]
+    fn go_on(self, quick_lookup: QuickLookup, keep: impl FnOnce(Reading<O>)) {
         match quick_lookup {
-            QuickLookup::Reading(nominee, read) => {
-                return Some(Reading { load: self, nominee, read, is_old: false });
-            }
+            QuickLookup::Reading(nominee, read) => keep(Reading { load: self, nominee, read, is_old: false }),
             QuickLookup::Settled(found) => self.end(found),
             QuickLookup::Unsure => spawn(self.persevere()),
         }
-        None
     }
 
     /// Tries until the key is found, proves unreadable, or is no longer awaited.

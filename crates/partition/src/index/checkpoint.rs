@@ -124,7 +124,7 @@ impl Checkpoint {
     }
 
     /// The pages that can hold `hash`. There are several only if its entries outgrew one.
-    #[inline]
+    #[inline(always)]
     pub fn pages_of(&self, hash: u32) -> Range<usize> {
         let Some(last) = self.last_page_of(hash) else { return 0..0 };
         let pages = &self.manifest.pages[..=last];
@@ -139,6 +139,7 @@ impl Checkpoint {
         first..last.map_or(0, |last| self.pages_of(last.first_hash).end)
     }
 
+    #[inline(always)]
     fn last_page_of(&self, hash: u32) -> Option<usize> {
         let (pages, near) = (&self.manifest.pages, self.pages_near(hash));
         let has_begun = |page: &PageRef| page.first_hash <= hash;
@@ -163,9 +164,8 @@ impl Checkpoint {
     }
 
     #[inline]
-    pub fn prefetch_page(&self, hash: u32) -> Option<()> {
-        let (page, pages, resident) =
-            (self.last_page_of(hash)?, &self.manifest.pages, self.resident.borrow());
+    pub fn prefetch_page(&self, page: usize, hash: u32) -> Option<()> {
+        let (pages, resident) = (&self.manifest.pages, self.resident.borrow());
         let hashes = pages[page].first_hash..pages.get(page + 1).map_or(u32::MAX, |next| next.first_hash);
         Page::prefetch(resident.page(self.span(page..page + 1))?, hashes, hash);
         Some(())

@@ -26,6 +26,7 @@ impl Inherited {
         &self.0
     }
 
+    #[inline]
     pub fn find(&self, hash: u32) -> &[(u32, Listing)] {
         let rest = &self.0[self.0.partition_point(|(_, listing)| listing.hash() < hash)..];
         &rest[..rest.iter().take_while(|(_, listing)| listing.hash() == hash).count()]

@@ -58,7 +58,7 @@ enum Nomination<'a> {
 
 impl Index {
     /// S5: every lookup of a key starts here, so that none prefers an older layer.
-    #[inline]
+    #[inline(always)]
     fn nominate(&self, hash: u32, key: &[u8]) -> Nomination<'_> {
         match self.tail.find(hash, key) {
             Some(newest) if newest.deleted => Nomination::Deleted,

@@ -43,56 +43,34 @@ impl Nominee {
 }
 
 /// What the index says of a key. It holds only until another task runs.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Clue(Said);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 enum Said {
     Absent(Served),
     Logged(Pointer),
+    /// The page for this hash has yet to be searched.
+    InPage(usize, u32),
     Paged(Pointer),
     /// The page for this hash is not in memory.
     PageMissing(usize, u32),
+    #[default]
     Unsure,
 }
 
 impl Partition {
-    /// The steps to take before [`Self::clue`], in order. See [`tenure_cache::prefetch`].
+    /// The first step of a lookup. Each fetches what the next needs: see [`tenure_cache::prefetch`].
     #[inline]
-    pub fn prefetch_index(&self) {
-        prefetch(&self.index);
-    }
-
-    #[inline]
-    pub fn prefetch_tail(&self, hash: KeyHash) {
+    pub fn prefetch_index(&self, hash: KeyHash) {
         let index = self.index.borrow();
-        prefetch(&*index.checkpoint);
         index.tail.prefetch(hash.filed);
+        index.checkpoint.prefetch_directory(hash.filed);
     }
 
     #[inline]
-    pub fn prefetch_directory(&self, hash: KeyHash) {
-        self.index.borrow().checkpoint.prefetch_directory(hash.filed);
-    }
-
-    #[inline]
-    pub fn prefetch_page(&self, hash: KeyHash) {
-        self.index.borrow().checkpoint.prefetch_page(hash.filed);
-    }
-
     pub fn clue(&self, key: &[u8], hash: KeyHash) -> Clue {
         let (index, hash) = (self.index.borrow(), hash.filed);
-        let in_page = |page: &Page<'_>| {
-            let mut pointers = page.find(hash);
-            match pointers.next() {
-                None => Said::Absent(Served::Page),
-                Some(only) if pointers.next().is_none() => {
-                    prefetch(&index.checkpoint.manifest.table[only.slot as usize].segment);
-                    Said::Paged(only)
-                }
-                Some(_) => Said::Unsure,
-            }
-        };
         Clue(match index.nominate(hash, key) {
             Nomination::Deleted => Said::Absent(Served::Tail),
             Nomination::Tail(&[pointer]) => Said::Logged(pointer),
@@ -100,8 +78,8 @@ impl Partition {
             Nomination::Tail(_) | Nomination::Inherited(_) => Said::Unsure,
             Nomination::Checkpoint => match index.checkpoint.pages_of(hash) {
                 pages if pages.len() == 1 => {
-                    let page = pages.start;
-                    index.checkpoint.with_resident(page, in_page).unwrap_or(Said::PageMissing(page, hash))
+                    index.checkpoint.prefetch_page(pages.start, hash);
+                    Said::InPage(pages.start, hash)
                 }
                 pages if pages.is_empty() => Said::Absent(Served::Page),
                 _ => Said::Unsure,
@@ -109,6 +87,21 @@ impl Partition {
         })
     }
 
+    /// Searches the page that the clue leads to, if that is in memory.
+    #[inline]
+    pub fn follow(&self, clue: &mut Clue) {
+        let Said::InPage(page, hash) = clue.0 else { return };
+        let checkpoint = &self.index.borrow().checkpoint;
+        let search = |page: &Page<'_>| {
+            page.find(hash).fold(Said::Absent(Served::Page), |said, pointer| {
+                prefetch(&checkpoint.manifest.table[pointer.slot as usize].segment);
+                if let Said::Absent(_) = said { Said::Paged(pointer) } else { Said::Unsure }
+            })
+        };
+        clue.0 = checkpoint.with_resident(page, search).unwrap_or(Said::PageMissing(page, hash));
+    }
+
+    #[inline]
     pub fn quick_lookup(&self, clue: Clue) -> QuickLookup {
         let index = &mut *self.index.borrow_mut();
         let (location, served, is_page) = match clue.0 {
@@ -119,12 +112,12 @@ impl Partition {
                 Some(packed) => (index.checkpoint.locate(Pointer::unpack(packed)), Served::Shortcut, false),
                 None => (index.checkpoint.locate_page(page), Served::Missed, true),
             },
-            Said::Unsure => return QuickLookup::Unsure,
+            Said::InPage(..) | Said::Unsure => return QuickLookup::Unsure,
         };
         self.ask_for(location, served, is_page)
     }
 
-    #[inline]
+    #[inline(always)]
     fn ask_for(&self, location: Location, served: Served, is_page: bool) -> QuickLookup {
         let segments = self.segments();
         let (copy, _) = segments.by_preference(self.id, location.segment);
@@ -136,6 +129,7 @@ impl Partition {
     }
 
     /// S5: a record settles nothing unless it is valid, and has this very key.
+    #[inline]
     pub fn verify(&self, key: &[u8], hash: KeyHash, nominee: Nominee, record: Bytes) -> QuickLookup {
         if nominee.is_page {
             return self

@@ -84,6 +84,7 @@ impl Tail {
         self.keys.len()
     }
 
+    #[inline(always)]
     pub fn find(&self, hash: u32, key: &[u8]) -> Option<Newest<'_>> {
         self.index_of(hash, key).map(|index| self.view(index))
     }
@@ -169,6 +170,7 @@ impl Tail {
         index
     }
 
+    #[inline(always)]
     fn index_of(&self, hash: u32, key: &[u8]) -> Option<u32> {
         let is_key = |&index: &u32| self.slots[index as usize].hash == hash && self.key(index) == key;
         self.by_hash.find(spread(hash), is_key).copied()

@@ -25,7 +25,7 @@ pub(crate) enum Order {
     OneVersionEach,
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn judge(
     id: PartitionId,
     key: &[u8],
