@@ -60,25 +60,44 @@ pub fn quote(argument: &[u8]) -> impl std::fmt::Display {
 pub struct Call {
     command: &'static Command,
     request: Request,
+    /// Every layer asks for these.
+    key_count: u32,
+    first_key: u16,
+    access: Access,
 }
 
 impl Call {
-    #[inline]
+    #[inline(always)]
     pub fn new(request: Request) -> Result<Call, Rejection> {
         match find_command(request.argument(0)) {
             Some(container @ Command { action: Action::Container, .. }) if request.argument_count() > 1 => {
                 Call::of_subcommand(container, request)
             }
-            Some(command) if command.accepts(request.argument_count()) => Ok(Call { command, request }),
+            Some(command) if command.accepts(request.argument_count()) => Ok(Call::of(command, request)),
             Some(command) => Err(Rejection::WrongArity(command.name)),
             None => Err(Rejection::unknown_command(&request)),
         }
     }
 
+    #[inline(always)]
+    fn of(command: &'static Command, request: Request) -> Call {
+        let key_count = command.keys.count(&request, 0);
+        let access = match command.action {
+            Action::Keyed(..) if matches!(command.keys, Keys::FirstAndStore(_)) && key_count == 1 => {
+                Access::Read
+            }
+            Action::Keyed(access, _) => access,
+            Action::Set => set::access(&request),
+            Action::Server(_) | Action::Container => Access::Read,
+        };
+        let first_key = command.keys.position(&request, 0, 0) as u16;
+        Call { command, request, key_count: key_count as u32, first_key, access }
+    }
+
     #[inline(never)]
     fn of_subcommand(container: &Command, request: Request) -> Result<Call, Rejection> {
         match find_subcommand(container, request.argument(1)) {
-            Some(command) if command.accepts(request.argument_count()) => Ok(Call { command, request }),
+            Some(command) if command.accepts(request.argument_count()) => Ok(Call::of(command, request)),
             Some(command) => Err(Rejection::WrongArity(command.name)),
             None => Err(Rejection::unknown_subcommand(&request)),
         }
@@ -103,22 +122,27 @@ impl Call {
     /// At least one for a keyed command.
     #[inline]
     pub fn key_count(&self) -> usize {
-        self.command.keys.count(&self.request, 0)
+        self.key_count as usize
     }
 
-    #[inline]
+    #[inline(always)]
+    fn key_position(&self, key: usize) -> usize {
+        if key == 0 { self.first_key.into() } else { self.command.keys.position(&self.request, 0, key) }
+    }
+
+    #[inline(always)]
     pub fn key(&self, key: usize) -> &[u8] {
-        self.request.argument(self.command.keys.position(&self.request, 0, key))
+        self.request.argument(self.key_position(key))
     }
 
     /// The key as an owned slice of the request; nothing is copied.
     #[inline]
     pub fn key_bytes(&self, key: usize) -> Bytes {
-        self.request.argument_bytes(self.command.keys.position(&self.request, 0, key))
+        self.request.argument_bytes(self.key_position(key))
     }
 
     /// The slot that all the keys share. The call must have keys.
-    #[inline]
+    #[inline(always)]
     pub fn slot(&self) -> Result<u16, Rejection> {
         let slot = key_slot(self.key(0));
         let shared = (1..self.key_count()).all(|key| key_slot(self.key(key)) == slot);
@@ -127,16 +151,7 @@ impl Call {
 
     #[inline]
     pub fn access(&self) -> Access {
-        match self.command.action {
-            Action::Keyed(..)
-                if matches!(self.command.keys, Keys::FirstAndStore(_)) && self.key_count() == 1 =>
-            {
-                Access::Read
-            }
-            Action::Keyed(access, _) => access,
-            Action::Set => set::access(&self.request),
-            Action::Server(_) | Action::Container => Access::Read,
-        }
+        self.access
     }
 
     /// If not, the key's kind and deadline are enough.

@@ -7,6 +7,8 @@ use std::task::{Poll, Waker};
 
 #[derive(Default)]
 pub struct Signal {
+    /// One that came when none was waiting. Most signals never have another.
+    oldest: RefCell<Option<(u64, Waker)>>,
     /// By order of arrival. Thousands can wait for one memory node, so none may have to look at the others.
     waiting: RefCell<BTreeMap<u64, Waker>>,
     arrivals: Cell<u64>,
@@ -15,8 +17,18 @@ pub struct Signal {
 
 impl Signal {
     /// Wakes every task that is waiting, oldest first.
+    #[inline]
     pub fn notify(&self) {
         self.notifications.set(self.notifications.get() + 1);
+        if let Some((_, waker)) = self.oldest.take() {
+            waker.wake();
+        }
+        if !self.waiting.borrow().is_empty() {
+            self.wake_the_rest();
+        }
+    }
+
+    fn wake_the_rest(&self) {
         let mut waiting = self.waiting.borrow_mut();
         while let Some((_, waker)) = waiting.pop_first() {
             waker.wake();
@@ -50,22 +62,31 @@ struct Place<'a> {
 
 impl Place<'_> {
     fn keep(&mut self, waker: &Waker) {
-        let Signal { waiting, arrivals, .. } = self.signal;
-        let mut waiting = waiting.borrow_mut();
-        match self.arrival.and_then(|arrival| waiting.get_mut(&arrival)) {
-            Some(kept) => kept.clone_from(waker),
-            None => {
-                let arrival = *self.arrival.insert(arrivals.replace(arrivals.get() + 1));
-                waiting.insert(arrival, waker.clone());
-            }
+        let Signal { oldest, waiting, arrivals, .. } = self.signal;
+        let (oldest, waiting) = (&mut *oldest.borrow_mut(), &mut *waiting.borrow_mut());
+        let kept = match oldest {
+            Some((arrival, kept)) if Some(*arrival) == self.arrival => Some(kept),
+            _ => self.arrival.and_then(|arrival| waiting.get_mut(&arrival)),
+        };
+        if let Some(kept) = kept {
+            return kept.clone_from(waker);
+        }
+        let arrival = *self.arrival.insert(arrivals.replace(arrivals.get() + 1));
+        if oldest.is_none() && waiting.is_empty() {
+            *oldest = Some((arrival, waker.clone()));
+        } else {
+            waiting.insert(arrival, waker.clone());
         }
     }
 }
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        if let Some(arrival) = self.arrival {
-            self.signal.waiting.borrow_mut().remove(&arrival);
+        let Some(arrival) = self.arrival else { return };
+        self.signal.oldest.borrow_mut().take_if(|(oldest, _)| *oldest == arrival);
+        let mut waiting = self.signal.waiting.borrow_mut();
+        if !waiting.is_empty() {
+            waiting.remove(&arrival);
         }
     }
 }
@@ -106,12 +127,12 @@ mod tests {
     fn a_waiter_has_one_entry_however_often_it_is_polled_and_none_once_it_gives_up() {
         let signal = Signal::default();
         {
-            let mut waiter = pin!(signal.notified());
-            for _ in 0..3 {
-                assert!(waiter.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+            let mut waiters = [pin!(signal.notified()), pin!(signal.notified())];
+            for which in [0, 1, 1, 0, 1] {
+                assert!(waiters[which].as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
             }
-            assert_eq!(signal.waiting.borrow().len(), 1);
+            assert!(signal.oldest.borrow().is_some() && signal.waiting.borrow().len() == 1);
         }
-        assert!(signal.waiting.borrow().is_empty());
+        assert!(signal.oldest.borrow().is_none() && signal.waiting.borrow().is_empty());
     }
 }

@@ -18,6 +18,7 @@ const MAX_DECLARED_LENGTH: usize = 512 * 1024 * 1024;
 const MAX_DECLARED_COUNT: i64 = i32::MAX as i64;
 /// A type byte, the longest `i64`, and CRLF.
 const MAX_HEADER_BYTES: usize = 23;
+const USUAL_DIGITS: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -120,8 +121,15 @@ impl Parser {
 
     /// Takes the next whole request off the front of `input`. Between calls, bytes may only be appended to
     /// `input`; it may be moved or reallocated.
-    #[inline]
+    #[inline(always)]
     pub fn parse(&mut self, input: &mut BytesMut) -> Result<Option<Request>, ParseError> {
+        if input.is_empty() {
+            return Ok(None);
+        }
+        self.parse_some(input)
+    }
+
+    fn parse_some(&mut self, input: &mut BytesMut) -> Result<Option<Request>, ParseError> {
         while let Some(&first) = input.first() {
             match self.state {
                 State::Between if first == b'*' => {
@@ -159,20 +167,21 @@ impl Parser {
         Ok(None)
     }
 
-    #[inline]
+    #[inline(always)]
     fn arguments(
         &mut self,
         input: &mut BytesMut,
         mut offset: usize,
         mut left: usize,
     ) -> Result<Option<Request>, ParseError> {
-        while let Some((start, end)) = bulk_bounds(input, offset)? {
+        let bytes = &input[..];
+        while let Some((start, end)) = bulk_bounds(bytes, offset)? {
             if end + 2 > self.limits.request_bytes as usize {
                 self.spans = Spans::new();
                 self.state = State::Dropping { bytes: end + 2, left: left - 1 };
                 return Err(ParseError::TooLarge(self.limits.request_bytes));
             }
-            match input.get(end..end + 2) {
+            match bytes.get(end..end + 2) {
                 None => break,
                 Some(b"\r\n") => self.spans.push(Span { start: start as u32, end: end as u32 }),
                 Some(_) => return Err(ParseError::MissingTerminator),
@@ -204,7 +213,7 @@ impl Parser {
 }
 
 /// Where the content of the bulk string at `offset` starts and ends, once its header has arrived.
-#[inline]
+#[inline(always)]
 fn bulk_bounds(input: &[u8], offset: usize) -> Result<Option<(usize, usize)>, ParseError> {
     match input.get(offset) {
         None => return Ok(None),
@@ -221,16 +230,19 @@ fn bulk_bounds(input: &[u8], offset: usize) -> Result<Option<(usize, usize)>, Pa
 }
 
 /// The number in a `*3\r\n` or `$5\r\n` line, and the line's size.
-#[inline]
+#[inline(always)]
 fn header(input: &[u8], invalid: ParseError) -> Result<Option<(i64, usize)>, ParseError> {
-    let digit = |byte: u8| i64::from(byte - b'0');
-    match *input {
-        [_, ones @ b'0'..=b'9', b'\r', b'\n', ..] => Ok(Some((digit(ones), 4))),
-        [_, tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ..] => {
-            Ok(Some((digit(tens) * 10 + digit(ones), 5)))
+    let mut number = 0;
+    for digits in 1..=USUAL_DIGITS {
+        let Some(&[digit @ b'0'..=b'9', next, last]) = input.get(digits..digits + 3) else { break };
+        number = number * 10 + i64::from(digit - b'0');
+        if [next, last] == *b"\r\n" {
+            return Ok(Some((number, digits + 3)));
+        } else if number == 0 {
+            break;
         }
-        _ => long_header(input, invalid),
     }
+    long_header(input, invalid)
 }
 
 #[inline(never)]

@@ -6,12 +6,17 @@ pub const SLOT_COUNT: u16 = 16_384;
 static CRC16: Crc<u16> = Crc::<u16>::new(&CRC_16_XMODEM);
 
 /// The Redis Cluster slot of a key. If the key has a non-empty `{tag}`, only the tag counts.
-#[inline]
 pub fn key_slot(key: &[u8]) -> u16 {
-    CRC16.checksum(hash_tag(key).unwrap_or(key)) % SLOT_COUNT
+    let mut digest = CRC16.digest();
+    for &byte in key {
+        if byte == b'{' {
+            return CRC16.checksum(hash_tag(key).unwrap_or(key)) % SLOT_COUNT;
+        }
+        digest.update(&[byte]);
+    }
+    digest.finalize() % SLOT_COUNT
 }
 
-#[inline]
 fn hash_tag(key: &[u8]) -> Option<&[u8]> {
     let rest = &key[memchr(b'{', key)? + 1..];
     Some(&rest[..memchr(b'}', rest)?]).filter(|tag| !tag.is_empty())

@@ -32,7 +32,18 @@ impl Overtaking {
         self.traces.push_back(Trace { ticket, slot, is_write, has_run: false, is_void: false });
     }
 
+    #[inline]
     fn position(&self, ticket: Ticket) -> Option<usize> {
+        // It is right unless requests without keys came between.
+        let guess = ticket.checked_sub(self.traces.front()?.ticket)? as usize;
+        match self.traces.get(guess) {
+            Some(trace) if trace.ticket == ticket => Some(guess),
+            _ => self.search(ticket),
+        }
+    }
+
+    #[inline(never)]
+    fn search(&self, ticket: Ticket) -> Option<usize> {
         self.traces.binary_search_by_key(&ticket, |trace| trace.ticket).ok()
     }
 
