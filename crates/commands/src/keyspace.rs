@@ -55,6 +55,11 @@ pub trait Keyspace {
     fn max_value_bytes(&self) -> usize;
     /// For the commands that choose at random. Another execution may choose otherwise.
     fn random(&self) -> u64;
+    /// The number of a key of the same slot, which the request did not name. After `None` the execution must stop, and
+    /// ask again when it goes on.
+    fn reach(&mut self, _name: &[u8]) -> Option<usize> {
+        unreachable!("only a script reaches for keys")
+    }
     /// Asked between the steps of a [`Sequence`](crate::Sequence), which is about to hold this many bytes.
     fn must_stop(&mut self, _held_bytes: usize) -> bool {
         false

@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 use bytes::{Bytes, BytesMut};
 use tenure_commands::{Access, STRING};
 use tenure_host::{prefetch, spawn};
-use tenure_orders::{Answer, Answered, Made, Order, Ordered, Work};
+use tenure_orders::{Answer, Answered, Made, Order, Ordered, Step, Work};
 use tenure_resp::Reply;
 use tenure_store::{BUDGET_BYTES, Keys, Outcome, Receipt, Refusal, Sending};
 
@@ -145,6 +145,15 @@ impl<N: Neighbour> tenure_store::Operation for Job<N> {
     }
 
     #[inline]
+    fn may_reach(&self) -> bool {
+        has_script(&self.source.order().work)
+    }
+
+    fn group(&self) -> u16 {
+        self.source.order().slot
+    }
+
+    #[inline]
     fn prefetch(&self) {
         match &self.source {
             Source::Neighbour(ordered) => prefetch(&**ordered),
@@ -254,6 +263,16 @@ impl<N: Neighbour> tenure_store::Operation for Job<N> {
         };
         self.forget_reply();
         owner.answer(self.source, answer);
+    }
+}
+
+#[inline]
+fn has_script(work: &Work) -> bool {
+    match work {
+        Work::Eval(_) => true,
+        Work::Escorted(escorted) => has_script(&escorted.write),
+        Work::Transaction(transaction) => transaction.steps.iter().any(|step| matches!(step, Step::Eval(_))),
+        Work::Call(_) | Work::Question(_) | Work::Versions(_) | Work::Listing(_) => false,
     }
 }
 

@@ -73,6 +73,10 @@ impl Keyspace for StoreKeys<'_, '_> {
         self.keys.random()
     }
 
+    fn reach(&mut self, name: &[u8]) -> Option<usize> {
+        self.keys.reach(name)
+    }
+
     fn must_stop(&mut self, held_bytes: usize) -> bool {
         self.keys.must_stop(held_bytes)
     }

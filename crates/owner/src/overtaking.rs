@@ -80,7 +80,7 @@ type Held<N> = (Source<N>, Option<Rc<Doubt>>);
 /// Doubted writes, and the orders behind them.
 pub struct Waiting<N: Neighbour> {
     orders: RefCell<Vec<Held<N>>>,
-    /// Each of their keys, by itself and with its order's session.
+    /// The hash of each of their keys, and each one's slot with its session.
     marks: RefCell<FxHashSet<(u64, Option<u64>)>>,
     pub changed: Signal,
 }
@@ -92,12 +92,13 @@ impl<N: Neighbour> Default for Waiting<N> {
 }
 
 impl<N: Neighbour> Waiting<N> {
-    /// A read may pass the writes of other sessions.
+    /// A read may pass the writes of other sessions. S33: a script may use any key of its slot.
     #[inline]
     fn bars(&self, order: &Order) -> bool {
         let marks = self.marks.borrow();
         !marks.is_empty()
-            && hashes(order).any(|hash| marks.contains(&(hash, (!order.writes()).then_some(order.session))))
+            && (marks.contains(&(order.slot.into(), Some(order.session)))
+                || order.writes() && hashes(order).any(|hash| marks.contains(&(hash, None))))
     }
 
     #[cold]
@@ -105,7 +106,7 @@ impl<N: Neighbour> Waiting<N> {
         let order = source.order();
         self.marks
             .borrow_mut()
-            .extend(hashes(order).flat_map(|hash| [(hash, None), (hash, Some(order.session))]));
+            .extend(hashes(order).map(|hash| (hash, None)).chain([(order.slot.into(), Some(order.session))]));
         self.orders.borrow_mut().push((source, doubt));
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes, BytesMut};
 use tenure_commands::{Access, Call, Entry, Keyspace, Pages, Rejection, Sequence, Stopped, Update};
-use tenure_resp::{Protocol, Reply, Request};
+use tenure_resp::{Protocol, Reply, Request, key_slot};
 
 use crate::Eval;
 use crate::heap::MAX_LIVE_BYTES;
@@ -12,7 +12,7 @@ use crate::pause::{Need, Pause};
 use crate::script::{Outcome, Script};
 
 /// Among more keys than this, one is found through an index.
-const FEW_KEYS: usize = 8;
+const FEW_KEYS: usize = 16;
 const COPIED_AT_ONCE: usize = 1 << 20;
 
 #[derive(Default)]
@@ -27,7 +27,7 @@ pub struct Run {
     has_returned: bool,
     is_out_of_memory: bool,
     sequence: Sequence,
-    /// The script's number for each key of the latest command that had several.
+    /// The keyspace's number for each key of that command, as far as they have been found.
     command_keys: Vec<usize>,
     numbers: BTreeMap<Bytes, usize>,
 }
@@ -56,16 +56,15 @@ impl Run {
                 }
             }
         }
-        let declared = eval.call.key_count();
-        while let Some(script) = &mut self.script {
+        while self.script.is_some() {
             let held_bytes = reply.position() + self.held_bytes;
+            self.number_keys(&eval.call, keys, first)?;
             if let Some((call, protocol)) = &self.command {
-                let number = if call.key_count() == 1 { self.command_keys[0] } else { declared };
-                let keys = &mut ScriptKeys { keys, first, declared, more: &self.command_keys, held_bytes };
-                self.sequence.run(call, keys, number, &mut Reply::new(&mut self.output, *protocol))?;
+                let keys = &mut ScriptKeys { keys, numbers: &self.command_keys, held_bytes };
+                self.sequence.run(call, keys, 0, &mut Reply::new(&mut self.output, *protocol))?;
                 self.command = None;
             }
-            match script.resume(&mut self.output) {
+            match self.script.as_mut().and_then(|script| script.resume(&mut self.output)) {
                 None if keys.must_stop(held_bytes) => return Err(Stopped),
                 None => {}
                 Some(Outcome::Paused(Pause { held_bytes, need, .. })) => {
@@ -126,32 +125,42 @@ impl Run {
             Ok(call) if eval.access() == Access::Read && call.access() != Access::Read => {
                 Err("ERR Write commands are not allowed from read-only scripts.".into())
             }
-            Ok(call) => self.number_keys(&eval.call, &call).map(|()| call),
+            Ok(call) => Ok(call),
         };
+        self.command_keys.clear();
         match checked {
             Ok(call) => self.command = Some((call, protocol)),
             Err(error) => Reply::new(&mut self.output, protocol).error(error),
         }
     }
 
-    fn number_keys(&mut self, script: &Call, command: &Call) -> Result<(), String> {
+    /// Finds the command's keys, from where it last stopped. If one is out of reach, answers the command.
+    fn number_keys(&mut self, script: &Call, keys: &mut impl Keyspace, first: usize) -> Result<(), Stopped> {
+        let Some((command, protocol)) = &self.command else { return Ok(()) };
         let declared = 0..script.key_count();
         if declared.len() > FEW_KEYS && self.numbers.is_empty() {
             self.numbers = declared.clone().map(|number| (script.key_bytes(number), number)).collect();
         }
-        self.command_keys.clear();
-        for key in (0..command.key_count()).map(|number| command.key(number)) {
+        for key in (self.command_keys.len()..command.key_count()).map(|number| command.key(number)) {
             let number = if self.numbers.is_empty() {
                 declared.clone().find(|&number| script.key(number) == key)
             } else {
                 self.numbers.get(key).copied()
             };
-            self.command_keys.push(number.ok_or_else(|| {
-                format!(
-                    "ERR Script attempted to access key '{}', which is not in KEYS",
-                    tenure_commands::quote(key)
-                )
-            })?);
+            match number {
+                Some(number) => self.command_keys.push(first + number),
+                None if !declared.is_empty() && key_slot(key) == key_slot(script.key(0)) => {
+                    self.command_keys.push(keys.reach(key).ok_or(Stopped)?)
+                }
+                None => {
+                    Reply::new(&mut self.output, *protocol).error(format_args!(
+                        "ERR Script attempted to access keys that do not hash to the same slot: '{}' is not in the slot of KEYS",
+                        tenure_commands::quote(key)
+                    ));
+                    self.command = None;
+                    break;
+                }
+            }
         }
         Ok(())
     }
@@ -165,18 +174,16 @@ fn answer_keyless(call: &Call, keys: &impl Keyspace, reply: &mut Reply<'_>) {
     }
 }
 
-/// The script's keys under their own numbers, and then those of a command that has several.
+/// The keys of one of the script's commands.
 struct ScriptKeys<'a, K> {
     keys: &'a mut K,
-    first: usize,
-    declared: usize,
-    more: &'a [usize],
+    numbers: &'a [usize],
     held_bytes: usize,
 }
 
 impl<K> ScriptKeys<'_, K> {
     fn outer(&self, key: usize) -> usize {
-        self.first + key.checked_sub(self.declared).map_or(key, |beyond| self.more[beyond])
+        self.numbers[key]
     }
 }
 

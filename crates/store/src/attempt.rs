@@ -10,6 +10,7 @@ use tenure_host::{Instant, hooks, now};
 use tenure_partition::{Key, Value};
 
 use crate::clock::Origin;
+use crate::costly::reach::Reach;
 use crate::costly::{Executed, Run, Stop};
 use crate::keys::{Change, Keys, Stored, entry_of};
 use crate::meter::{BUDGET_TIME, LENGTHY_TIME, Meter};
@@ -21,7 +22,8 @@ use crate::{Access, Operation, Refusal, Time};
 
 /// What an attempt has gathered and loaded.
 pub(crate) struct Held<'a> {
-    values: &'a [Option<Value>],
+    pub values: &'a [Option<Value>],
+    pub reach: Reach,
     pub pinned: Pinned,
     pub bytes: usize,
 }
@@ -51,7 +53,7 @@ impl<O: Operation> Run<O> {
         let confirmation = clock.confirmation(self.with_job(|job| job.arrived));
         let values = self.gather().await?;
         let bytes = values.iter().flatten().map(|value| value.bytes.len()).sum();
-        let mut held = Held { values: &values, pinned: Pinned::default(), bytes };
+        let mut held = Held { values: &values, reach: Reach::default(), pinned: Pinned::default(), bytes };
         self.pin(wanted, &mut held, 0).await?;
         confirmation.await;
         self.pass_outlet(bytes).await;
@@ -99,6 +101,7 @@ impl<O: Operation> Run<O> {
                 return Err(Stop::Refused(Refusal::TooSlow));
             }
             self.pace().await;
+            self.admit_reached(held, &mut execution.changes, timing.time);
             execution.meter.begin_slice(self.allowed_bytes() - held.bytes);
             let began = now();
             execution = self.execute_slice(execution, (&stored, &firsts), held, timing);
@@ -110,6 +113,7 @@ impl<O: Operation> Run<O> {
                 return Ok(execution);
             }
             self.pin(execution.pages.take_missed(), held, execution.meter.bytes()).await?;
+            self.reach(held, execution.meter.bytes()).await?;
         }
     }
 
@@ -138,6 +142,7 @@ impl<O: Operation> Run<O> {
             listings: ownership.listings.get(),
             holder: if let [Some(only)] = held.values { Some(&only.bytes) } else { None },
             gathered: held.values,
+            reach: Some(&held.reach),
             clock: &shared.clock,
             time: timing.time.into(),
             origin_ms: &timing.origin_ms,
@@ -185,7 +190,7 @@ impl<O: Operation> Run<O> {
         let job = queues.lines.job(self.position);
         // A value that the job did not need was gathered empty.
         let tells = |value: &Value| value.kind == 0 || !value.bytes.is_empty();
-        match &held.values[number] {
+        match held.values.get(number).unwrap_or_else(|| &held.reach.values[number - held.values.len()]) {
             value if job.access != Access::Overwrite && value.as_ref().is_none_or(tells) => {
                 Ok(value.as_ref().map(entry_of).and_then(extent_in))
             }

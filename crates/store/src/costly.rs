@@ -4,6 +4,8 @@
 //! those keys cannot change, and the task can take many turns to gather it and to execute the job. If a pending
 //! write is undone meanwhile, the job is taken back with all the others, which ends the task.
 
+pub(crate) mod reach;
+
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
@@ -60,6 +62,8 @@ impl Executed {
 pub(crate) enum Stop {
     /// It needs this many bytes, and others have the room.
     NoRoom(usize),
+    /// It has reached for a key, and another job is ahead of it there.
+    Behind,
     Refused(Refusal),
 }
 
@@ -148,6 +152,7 @@ impl<O: Operation> Run<O> {
                         .leave_out_values(self.position, FREE_REPLY_BYTES);
                     self.queue(self.await_room(bytes.max(self.peak_bytes.get()))).await;
                 }
+                Err(Stop::Behind) => return self.ownership.give_way(&self.partition, self.position),
                 Err(Stop::Refused(refusal)) => {
                     self.with_job(|job| job.refuse(refusal));
                     break Executed::default();

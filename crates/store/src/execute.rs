@@ -143,6 +143,7 @@ impl<O: Operation> Ownership<O> {
             listings: self.listings.get(),
             holder,
             gathered: &[],
+            reach: None,
             clock,
             time,
             origin_ms,

@@ -58,7 +58,9 @@ impl<O: Operation> Run<O> {
         }
         self.with_job(|job| {
             self.ownership.note_reads(job);
-            (0..count).for_each(|number| is_needed[job.first(number)] |= job.work.needs_value(number));
+            let needs_all = job.work.may_reach();
+            (0..count)
+                .for_each(|number| is_needed[job.first(number)] |= needs_all || job.work.needs_value(number));
         });
         let mut gathered = Gathered {
             values,
@@ -71,11 +73,10 @@ impl<O: Operation> Run<O> {
         let mut unknown = Vec::new();
         for number in 0..count {
             self.pace().await;
-            if !self.note_if_at_hand(number, &mut gathered)? {
-                unknown.push((
-                    number,
-                    if gathered.is_needed[number] { ONE_RECORD_BYTES } else { UNNEEDED_BYTES },
-                ));
+            let is_needed = gathered.is_needed[number];
+            match self.at_hand(number, is_needed)? {
+                Some((value, left_out_bytes)) => gathered.note(number, value, left_out_bytes),
+                None => unknown.push((number, if is_needed { ONE_RECORD_BYTES } else { UNNEEDED_BYTES })),
             }
             self.afford(gathered.bytes)?;
         }
@@ -149,30 +150,43 @@ impl<O: Operation> Run<O> {
         self.note_progress();
     }
 
-    /// False if the key must be loaded.
-    fn note_if_at_hand(&self, number: usize, gathered: &mut Gathered) -> Result<bool, Stop> {
+    /// For a key that the job has just reached.
+    pub async fn gather_one(&self, number: usize) -> Result<Option<Value>, Stop> {
+        let shared = &self.ownership.shared;
+        count(&shared.counters.reads, 1);
+        self.with_job(|job| {
+            shared.cache.borrow_mut().read(self.ownership.number, job.hashes[number], job.work.key(number));
+        });
+        if let Some((value, 0)) = self.at_hand(number, true)? {
+            return Ok(value);
+        }
+        let mut loaded = None;
+        let keep = |_, value, _| {
+            loaded = value;
+            Ok(())
+        };
+        self.load(vec![(number, usize::MAX)], keep).await?;
+        Ok(loaded)
+    }
+
+    /// The key's value, with its length if that was left out. `None` if it must be loaded.
+    fn at_hand(&self, number: usize, is_needed: bool) -> Result<Option<(Option<Value>, usize)>, Stop> {
         let (queues, cache) = (self.ownership.queues.borrow(), self.ownership.shared.cache.borrow());
         let job = queues.lines.job(self.position);
         let (hash, key) = (job.hashes[number], job.work.key(number));
         if !job.is_first(number) {
-            return Ok(true);
-        }
-        if let Some((write, _)) = queues.pending(hash, key) {
-            gathered.note(number, write.value.clone(), 0);
+            Ok(Some((None, 0)))
+        } else if let Some((write, _)) = queues.pending(hash, key) {
+            Ok(Some((write.value.clone(), 0)))
         } else if let Some((loaded, left_out_bytes)) = queues.lines.loaded_in_part(hash, key) {
-            gathered.note(
-                number,
-                loaded.clone().map_err(|error| Stop::Refused(error.into()))?,
-                left_out_bytes,
-            );
-        } else if let Some(entry) = cache.values.peek(self.ownership.number, hash.full, key) {
-            let is_needed = gathered.is_needed[number] || O::is_always_needed(entry.kind);
-            let bytes = Bytes::copy_from_slice(if is_needed { entry.value } else { &[] });
-            gathered.note(number, Some(Value { kind: entry.kind, deadline_ms: entry.deadline_ms, bytes }), 0);
+            Ok(Some((loaded.clone().map_err(|error| Stop::Refused(error.into()))?, left_out_bytes)))
         } else {
-            return Ok(false);
+            Ok(cache.values.peek(self.ownership.number, hash.full, key).map(|entry| {
+                let is_needed = is_needed || O::is_always_needed(entry.kind);
+                let bytes = Bytes::copy_from_slice(if is_needed { entry.value } else { &[] });
+                (Some(Value { kind: entry.kind, deadline_ms: entry.deadline_ms, bytes }), 0)
+            }))
         }
-        Ok(true)
     }
 
     /// Loads each key, without its value if that is longer than the number beside it.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_channel::oneshot;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
-use tenure_partition::{KeyHash, Site};
+use tenure_partition::{Key, KeyHash, Site};
 use tenure_pool::Moment;
 
 use crate::meter::CHEAP_KEYS;
@@ -31,7 +31,16 @@ pub(crate) struct Touch {
 
 pub(crate) enum Work<O> {
     Client(O),
+    Widened(Box<Widened<O>>),
     Touch(Box<Touch>),
+}
+
+/// A client's operation, with the keys that it has [reached](crate::costly::reach). They are numbered after its own.
+pub(crate) struct Widened<O> {
+    /// Absent only while it is being moved here.
+    operation: Option<O>,
+    named: usize,
+    reached: Vec<Key>,
 }
 
 pub(crate) struct Job<O> {
@@ -158,7 +167,48 @@ fn first_occurrences(work: &impl Operation, hashes: &[KeyHash]) -> Box<[u32]> {
     hashes.iter().enumerate().map(first).collect()
 }
 
+impl<O: Operation> Widened<O> {
+    #[cold]
+    fn key(&self, number: usize) -> &[u8] {
+        match &self.operation {
+            Some(operation) if number < self.named => operation.key(number),
+            _ => &self.reached[number - self.named],
+        }
+    }
+}
+
+impl<O: Operation> Work<O> {
+    pub fn add_key(&mut self, key: Key) {
+        if let Work::Widened(widened) = self {
+            return widened.reached.push(key);
+        }
+        let widened = Widened { operation: None, named: self.key_count(), reached: vec![key] };
+        match (std::mem::replace(self, Work::Widened(Box::new(widened))), self) {
+            (Work::Client(operation), Work::Widened(widened)) => widened.operation = Some(operation),
+            _ => unreachable!("only a client's operation reaches for keys"),
+        }
+    }
+}
+
 impl<O> Work<O> {
+    #[inline(always)]
+    fn client(&self) -> Option<&O> {
+        match self {
+            Work::Client(operation) => Some(operation),
+            Work::Widened(widened) => widened.operation.as_ref(),
+            Work::Touch(_) => None,
+        }
+    }
+
+    #[inline(always)]
+    fn client_mut(&mut self) -> Option<&mut O> {
+        match self {
+            Work::Client(operation) => Some(operation),
+            Work::Widened(widened) => widened.operation.as_mut(),
+            Work::Touch(_) => None,
+        }
+    }
+
     #[inline]
     pub fn is_reaping(&self) -> bool {
         matches!(self, Work::Touch(touch) if touch.chore == Chore::Reap)
@@ -166,7 +216,7 @@ impl<O> Work<O> {
 
     /// Whether the cache should learn from it.
     pub fn is_client_read(&self, access: Access) -> bool {
-        matches!(self, Work::Client(_)) && access != Access::Overwrite
+        !matches!(self, Work::Touch(_)) && access != Access::Overwrite
     }
 }
 
@@ -174,6 +224,7 @@ impl<O: Operation> Operation for Work<O> {
     fn key_count(&self) -> usize {
         match self {
             Work::Client(operation) => operation.key_count(),
+            Work::Widened(widened) => widened.named + widened.reached.len(),
             Work::Touch(_) => 1,
         }
     }
@@ -182,6 +233,7 @@ impl<O: Operation> Operation for Work<O> {
     fn key(&self, number: usize) -> &[u8] {
         match self {
             Work::Client(operation) => operation.key(number),
+            Work::Widened(widened) => widened.key(number),
             Work::Touch(touch) => &touch.key,
         }
     }
@@ -190,78 +242,80 @@ impl<O: Operation> Operation for Work<O> {
     fn is_hidden(&self, number: usize) -> bool {
         match self {
             Work::Client(operation) => operation.is_hidden(number),
-            Work::Touch(_) => self.is_reaping(),
+            Work::Widened(_) | Work::Touch(_) => self.is_reaping(),
         }
     }
 
     fn access(&self) -> Access {
-        match self {
-            Work::Client(operation) => operation.access(),
-            Work::Touch(_) => Access::Update,
-        }
+        self.client().map_or(Access::Update, O::access)
     }
 
     fn needs_value(&self, number: usize) -> bool {
         match self {
             Work::Client(operation) => operation.needs_value(number),
+            Work::Widened(_) => true,
             Work::Touch(_) => self.is_reaping(),
         }
     }
 
     fn session(&self) -> u64 {
-        match self {
-            Work::Client(operation) => operation.session(),
-            Work::Touch(_) => u64::MAX,
-        }
+        self.client().map_or(u64::MAX, O::session)
+    }
+
+    fn may_reach(&self) -> bool {
+        self.client().is_some_and(O::may_reach)
+    }
+
+    fn group(&self) -> u16 {
+        self.client().map_or(0, O::group)
     }
 
     #[inline]
     fn prefetch(&self) {
-        if let Work::Client(operation) = self {
+        if let Some(operation) = self.client() {
             operation.prefetch();
         }
     }
 
     #[inline]
     fn prefetch_further(&self) {
-        if let Work::Client(operation) = self {
+        if let Some(operation) = self.client() {
             operation.prefetch_further();
         }
     }
 
     fn execute(&mut self, keys: &mut Keys<'_>) {
-        match self {
-            Work::Client(operation) => operation.execute(keys),
-            Work::Touch(touch) => {
-                if touch.chore == Chore::Reap {
-                    reap_some(keys);
-                }
-                touch.present = keys.get(0).is_some();
+        if let Some(operation) = self.client_mut() {
+            operation.execute(keys);
+        } else if let Work::Touch(touch) = self {
+            if touch.chore == Chore::Reap {
+                reap_some(keys);
             }
+            touch.present = keys.get(0).is_some();
         }
     }
 
     fn reply_bytes(&self) -> usize {
-        if let Work::Client(operation) = self { operation.reply_bytes() } else { 0 }
+        if let Some(operation) = self.client() { operation.reply_bytes() } else { 0 }
     }
 
     fn forget_reply(&mut self) {
-        if let Work::Client(operation) = self {
+        if let Some(operation) = self.client_mut() {
             operation.forget_reply();
         }
     }
 
     #[inline]
     fn sending(&self) -> Option<Sending> {
-        if let Work::Client(operation) = self { operation.sending() } else { None }
+        if let Some(operation) = self.client() { operation.sending() } else { None }
     }
 
     fn reply(&self) -> Option<Cow<'_, [u8]>> {
-        if let Work::Client(operation) = self { operation.reply() } else { None }
+        if let Some(operation) = self.client() { operation.reply() } else { None }
     }
 
     fn replay(&mut self, receipt: Receipt) {
-        if let Work::Client(operation) = self {
+        if let Some(operation) = self.client_mut() {
             operation.replay(receipt);
         }
     }
@@ -270,6 +324,7 @@ impl<O: Operation> Operation for Work<O> {
     fn finish(self, outcome: Outcome) {
         match self {
             Work::Client(operation) => operation.finish(outcome),
+            Work::Widened(widened) => widened.operation.expect("it has been moved here").finish(outcome),
             Work::Touch(touch) => {
                 _ = touch.reply.send(if outcome == Outcome::Done { Ok(touch.present) } else { Err(outcome) })
             }

@@ -6,6 +6,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use bytes::{Bytes, BytesMut};
 use tenure_partition::Value;
 
+use crate::costly::reach::Reach;
 use crate::meter::Meter;
 use crate::pages::{FindPage, PageWork};
 use crate::versions::{Table, Versions};
@@ -49,6 +50,8 @@ pub struct Keys<'a> {
     pub(crate) origin_ms: &'a Cell<Option<u64>>,
     /// What holds each stored value, for a costly job. Otherwise empty.
     pub(crate) gathered: &'a [Option<Value>],
+    /// Only a costly job has one. It has the values of the keys that come after those in `stored`.
+    pub(crate) reach: Option<&'a Reach>,
     pub(crate) shelf: &'a dyn FindPage,
     pub(crate) pages: PageWork,
     /// It has put a value, other than by [`Keys::shrink`].
@@ -79,10 +82,18 @@ impl Keys<'_> {
     pub fn get(&self, key: usize) -> Option<Entry<'_>> {
         let first = self.first(key);
         match &self.changes[first] {
-            Change::None => self.stored[first].entry,
+            Change::None => match self.stored.get(first) {
+                Some(stored) => stored.entry,
+                None => self.reached(first).map(entry_of),
+            },
             Change::Expired | Change::Deleted => None,
             Change::Put(value) => Some(entry_of(value)),
         }
+    }
+
+    #[cold]
+    fn reached(&self, key: usize) -> Option<&Value> {
+        self.reach.expect("the operation has reached this key").values[key - self.stored.len()].as_ref()
     }
 
     /// The only key's kind and value, if the value is long and can be kept without copying it.
@@ -174,8 +185,10 @@ impl Keys<'_> {
 
     fn version_in(&self, versions: &mut Table, key: usize) -> u128 {
         let first = self.first(key);
-        let identity = self.stored[first]
-            .identity
+        let identity = self
+            .stored
+            .get(first)
+            .and_then(|stored| stored.identity)
             .filter(|_| matches!(self.changes[first], Change::None | Change::Expired));
         if key == 0 {
             versions.age();

@@ -1,11 +1,13 @@
 //! Jobs that wait for a key's value to load, for the time or for room in a batch, and those behind them.
 //!
-//! A job stands in the line of each of its keys, and runs when it is first in all of them. It joins them all
-//! at once, so there is no deadlock.
+//! A job stands in the line of each of its keys, and runs when it is first in all of them. Each line is in the order of
+//! submission, but for a first job that is already running, so there is no deadlock.
 //!
 //! S6: no job on a key runs until its load ends, so only a write that was already pending can change it. If one
 //! commits, it gives the line its value and the load counts for nothing. Otherwise the index points at the loaded
 //! value for the whole time: every job in the line may share it, and it may enter the cache.
+
+mod reaching;
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -43,6 +45,8 @@ struct Line {
     jobs: SmallVec<[u32; 4]>,
     /// The jobs before this one have left.
     first: usize,
+    /// Zero for a key's line. In [a group's](reaching), the serial of the last job that may reach.
+    last_reacher: u64,
 }
 
 impl Line {
@@ -79,6 +83,8 @@ pub(crate) struct Lines<O> {
     untimed: Stirred,
     /// Lines whose first job waits for the partition's receipts to be read.
     unreceipted: Stirred,
+    /// How many of the lines are groups'.
+    groups: usize,
 }
 
 impl<O> Default for Lines<O> {
@@ -90,6 +96,7 @@ impl<O> Default for Lines<O> {
             crowded_out: VecDeque::new(),
             untimed: Stirred::new(),
             unreceipted: Stirred::new(),
+            groups: 0,
         }
     }
 }
@@ -115,6 +122,7 @@ impl<O: Operation> Lines<O> {
     fn has_line_for(&self, job: &Job<O>) -> bool {
         let mut hashes = job.hashes.iter().enumerate();
         hashes.any(|(number, &hash)| self.find_by(hash, || job.work.key(number)).is_some())
+            || self.groups > 0 && self.group_line(job).is_some()
     }
 
     #[inline]
@@ -232,6 +240,7 @@ impl<O: Operation> Lines<O> {
         jobs.extend(self.waiting.drain().map(|waiting| waiting.job));
         self.crowded_out.clear();
         self.unreceipted.clear();
+        self.groups = 0;
         self.by_key.retain(|&mut line| self.lines[line as usize].loading);
         self.lines.retain(|_, line| {
             (line.jobs, line.first) = (SmallVec::new(), 0);
@@ -245,6 +254,25 @@ impl<O: Operation> Lines<O> {
         }
     }
 
+    #[inline]
+    fn find_or_open(&mut self, hash: KeyHash, key: &[u8]) -> usize {
+        self.find(hash, key).unwrap_or_else(|| {
+            let line = Line {
+                hash,
+                key: Key::from_slice(key),
+                loading: false,
+                loaded: None,
+                left_out_bytes: 0,
+                jobs: SmallVec::new(),
+                first: 0,
+                last_reacher: 0,
+            };
+            let line = self.lines.insert(line);
+            self.by_key.insert_unique(hash.full, line as u32, |&line| self.lines[line as usize].hash.full);
+            line
+        })
+    }
+
     fn join(&mut self, job: Job<O>) -> usize {
         let (position, mut lines) = (self.waiting.vacant_key(), SmallVec::new());
         if job.is_wide() {
@@ -252,23 +280,12 @@ impl<O: Operation> Lines<O> {
             self.by_key.reserve(job.hashes.len(), |&line| self.lines[line as usize].hash.full);
         }
         for (hash, key) in job.keys() {
-            let line = self.find(hash, key).unwrap_or_else(|| {
-                let line = Line {
-                    hash,
-                    key: Key::from_slice(key),
-                    loading: false,
-                    loaded: None,
-                    left_out_bytes: 0,
-                    jobs: SmallVec::new(),
-                    first: 0,
-                };
-                let line = self.lines.insert(line);
-                self.by_key
-                    .insert_unique(hash.full, line as u32, |&line| self.lines[line as usize].hash.full);
-                line
-            });
+            let line = self.find_or_open(hash, key);
             self.lines[line].jobs.push(position as u32);
             lines.push(line as u32);
+        }
+        if self.groups > 0 || job.work.may_reach() {
+            lines.extend(self.join_group(&job, position));
         }
         self.waiting.insert(Waiting { job, lines, ready_lines: 0, costly: None })
     }
@@ -277,7 +294,8 @@ impl<O: Operation> Lines<O> {
     fn next_ready(&mut self, line: usize) -> Option<usize> {
         let this = self.lines.get(line).filter(|line| !line.loading)?;
         let Some(&position) = this.jobs.get(this.first) else {
-            let hash = self.lines.remove(line).hash;
+            let Line { hash, last_reacher, .. } = self.lines.remove(line);
+            self.groups -= usize::from(last_reacher > 0);
             self.by_key
                 .find_entry(hash.full, |&other| other as usize == line)
                 .expect("every line is filed")

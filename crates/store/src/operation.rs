@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use tenure_partition::{Error, MOST_KEYS};
 
+use crate::costly::reach::MOST_REACHED;
 use crate::{BUDGET_BYTES, BUDGET_TIME, Keys, Receipt, Sending};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +36,14 @@ pub trait Operation: 'static {
         false
     }
     fn session(&self) -> u64;
+    /// Whether it may [reach](Keys::reach) for keys that it does not name.
+    fn may_reach(&self) -> bool {
+        false
+    }
+    /// Two operations that can use the same key, by name or by reach, have the same one.
+    fn group(&self) -> u16 {
+        0
+    }
     /// A hint that it will soon be executed or finished, so it may [`prefetch`](crate::prefetch) itself.
     fn prefetch(&self) {}
     /// The next step, for what it points at.
@@ -102,6 +111,8 @@ pub enum Refusal {
     TooCostly,
     #[error("ERR the request runs for longer than the limit of {BUDGET_TIME:?}; nothing was changed")]
     TooSlow,
+    #[error("ERR the request uses more than the limit of {MOST_REACHED} keys; nothing was changed")]
+    TooWide,
     #[error("ERR the value names pages that are not its own; nothing was changed")]
     ForeignPages,
     #[error("TRYAGAIN {0}")]

@@ -135,7 +135,7 @@ fn a_script_that_overruns_changes_nothing_and_holds_up_no_other_key() {
 #[test]
 fn what_a_script_may_not_do_is_a_quick_error() {
     let refused = [
-        ("return redis.call('get', KEYS[1] .. 'x')", "key '{t}kx', which is not in KEYS"),
+        ("return redis.call('get', 'x')", "'x' is not in the slot of KEYS"),
         ("return redis.call('flushall')", "not allowed from script"),
         ("return redis.call('set', KEYS[1], ('x'):rep(5e6))", "value is larger than the limit"),
         ("return loadstring('return 1')", "nonexistent global variable 'loadstring'"),
