@@ -1,4 +1,4 @@
-Status: fixed while whole pairs can serve the puts. Open for an outage that outlasts that room.
+Status: fixed, by [folding](../folding.md). What follows is the first fix, which that replaced, and why it stopped short.
 
 # B68: a memory node's outage, or a rolling restart, copied stored values
 
@@ -48,5 +48,4 @@ values whose second copy is on B. The choices, weighed on paper:
 
 A restart is no different from an outage. It moves nothing unless that much is replaced while the node is down.
 
-**Tests.** `no_value_moves_while_garbage_on_whole_pairs_serves_the_puts` and `idle_owners_move_values_rather_than_let_puts_be_refused` in the audit.
-`tests/known-bugs/run BINARY B68` shows what is left.
+**Tests.** `no_value_moves_while_garbage_on_whole_pairs_serves_the_puts`, `no_value_moves_however_long_outages_last` and `idle_owners_make_room_rather_than_let_puts_be_refused` in the audit.

@@ -188,6 +188,8 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
                 holders.epochs.insert(id, epoch);
                 for segment in BTreeSet::from_iter(checkpoint.segments().chain(replay.chain.segments())) {
                     report.count_copies(pool, segment, &bad_copies);
+                }
+                for segment in checkpoint.segments_and_binders().chain(replay.chain.segments()) {
                     holders
                         .reachable
                         .extend(segment.copies().iter().map(|&copy| ((copy, segment.generation), id)));
@@ -312,6 +314,10 @@ async fn verify_headers(segments: &Segments, recovery: &Recovery, replay: &Repla
     let verify = async |segment: Segment| {
         let location = segment.at(0, HEADER_BYTES);
         let read = async |copy: SegmentCopy| {
+            // A binder's header is checked by every read of it.
+            if copy.is_folded() {
+                return Ok(Checked::Valid(()));
+            }
             let header = Header::decode(
                 &segments.read_copy(copy, location, Lane::Bulk).await?,
                 copy.member,

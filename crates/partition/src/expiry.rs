@@ -8,8 +8,8 @@ use bytes::Bytes;
 use tenure_pool::Lane;
 
 use crate::format::header::HEADER_BYTES;
-use crate::format::place::{Place, Segment};
-use crate::format::record::{self, Kind};
+use crate::format::place::{Place, Segment, SegmentCopy, UNIT};
+use crate::format::record::{Kind, Record};
 use crate::format::root::LogPosition;
 use crate::index::Checkpoint;
 use crate::segments::Checked;
@@ -38,6 +38,18 @@ pub struct Review {
     log_end: LogPosition,
 }
 
+/// The valid records of what follows a segment's header, with their offsets. A folded copy has zeros between them.
+fn records(bytes: &[u8], place: impl Fn(usize) -> Place) -> impl Iterator<Item = (usize, Record<'_>)> {
+    let mut next = Some(0);
+    std::iter::from_fn(move || {
+        let start = next? + UNIT * bytes.get(next?..)?.chunks(UNIT).position(|unit| unit != [0; UNIT])?;
+        let record = Record::decode(&bytes[start..], place(HEADER_BYTES + start))?;
+        next = Some(start + record.length())
+            .filter(|_| !matches!(record.head.kind, Kind::Marker | Kind::Footer));
+        Some((HEADER_BYTES + start, record))
+    })
+}
+
 impl Partition {
     /// At most `most` segments, of those whose review is most overdue.
     pub fn overdue(&self, now_ms: u64, most: usize) -> Vec<Overdue> {
@@ -57,19 +69,20 @@ impl Partition {
     pub async fn review(&self, Overdue { segment, .. }: Overdue, now_ms: u64) -> Result<Review, Error> {
         let (checkpoint, log_end) = (self.index.borrow().checkpoint.clone(), self.log.borrow().end);
         let place = |offset| Place::new(self.id, segment, offset);
-        let read = async |copy| {
+        let read = async |copy: SegmentCopy| {
             let bytes = self
                 .segments()
                 .read_copy(copy, segment.at(HEADER_BYTES, u32::MAX as usize), Lane::Bulk)
                 .await?;
-            let last = record::walk(&bytes, HEADER_BYTES, place).last();
-            let is_whole =
-                last.is_some_and(|(_, record)| matches!(record.head.kind, Kind::Marker | Kind::Footer));
-            Ok(Checked::new(is_whole, bytes))
+            let is_last = |(offset, record): (usize, Record<'_>)| match copy.is_folded() {
+                true => offset + record.length() == HEADER_BYTES + bytes.len(),
+                false => matches!(record.head.kind, Kind::Marker | Kind::Footer),
+            };
+            Ok(Checked::new(records(&bytes, place).last().is_some_and(is_last), bytes))
         };
         let bytes = self.segments().either(self.id, segment, read).await?.into_inner();
         let (mut suspects, mut lifetimes) = (Vec::new(), Vec::new());
-        for (offset, record) in record::walk(&bytes, HEADER_BYTES, place) {
+        for (offset, record) in records(&bytes, place) {
             let Some(deadline_ms) = record.head.deadline_ms.filter(|_| record.head.starts_value()) else {
                 continue;
             };

@@ -163,7 +163,7 @@ impl Partition {
     pub(crate) fn reaches(&self, copy: SegmentCopy, generation: u64) -> bool {
         let (index, log) = (self.index.borrow(), self.log.borrow());
         let is_it = |segment: Segment| segment.generation == generation && segment.copies().contains(&copy);
-        index.checkpoint.segments().chain(log.chain.segments()).any(is_it)
+        index.checkpoint.segments_and_binders().chain(log.chain.segments()).any(is_it)
             || self.cleaner.borrow().pins.reach(generation)
     }
 }

@@ -123,7 +123,8 @@ impl Layout {
 
     pub(crate) fn segments_in(&self, size: u64) -> u32 {
         let count = size.saturating_sub(self.segment_address(0)) / u64::from(self.segment_bytes);
-        u32::try_from(count).unwrap_or(u32::MAX)
+        // An index's top bit is a flag.
+        count.min(i32::MAX as u64) as u32
     }
 
     pub fn partition_of(&self, slot: u16) -> PartitionId {

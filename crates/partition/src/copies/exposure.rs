@@ -12,8 +12,9 @@ use crate::format::root::Lack;
 use crate::segments::Segments;
 use crate::{Error, Partition, room};
 
-/// Of the room for two copies that the loss of a zone leaves. Beyond it, overwrites soon find none.
-const FULLEST_WITHOUT_A_ZONE: f64 = 0.75;
+/// Of the room for two copies that the loss of a zone leaves. Beyond it, the cleaner soon falls behind overwrites. With
+/// three equal zones and usual reserves, the pool is then 3.75 times its records.
+const FULLEST_WITHOUT_A_ZONE: f64 = 0.825;
 /// Of more partitions, this many stand for all.
 const SAMPLE: usize = 256;
 const PARTITIONS_AT_ONCE: usize = 64;

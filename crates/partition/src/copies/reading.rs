@@ -2,8 +2,8 @@
 //! so nothing else finds damage in the middle of the other.
 //!
 //! An owner reads every member's copies once for each run of `repair`. It also reads those of a member that an earlier
-//! owner found lacking, because a root says how much is bad but not where. Cycles go on meanwhile: what they write is
-//! new on both copies, and a finding counts only if its segment is still in use afterwards.
+//! owner found lacking, because a root says how much is bad but not where. Cycles go on meanwhile: each copy that
+//! they write is new, and a finding counts only if its copy is still in use afterwards.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -100,7 +100,9 @@ impl Needs {
                 }),
             }
         };
-        Header::decode(&bytes[..HEADER_BYTES], copy.member, copy.index).is_some_and(is_held)
+        // A binder's header is checked by every read of it.
+        (copy.is_folded()
+            || Header::decode(&bytes[..HEADER_BYTES], copy.member, copy.index).is_some_and(is_held))
             && self.records.iter().all(has_record)
             && self.log.is_none_or(has_log)
     }
@@ -199,8 +201,10 @@ impl Partition {
             }
             // An heir may have freed it. After that wait, a copy that was only short may have been completed (C8).
             self.confirm_now().await?;
-            if let Some(other) =
-                segment.members().into_iter().find(|&other| may_complete && other != copy.member)
+            if let Some(other) = segment
+                .members()
+                .into_iter()
+                .find(|&other| may_complete && !segment.is_folded() && other != copy.member)
             {
                 let completing =
                     self.complete_copy(segment.at(HEADER_BYTES, size - HEADER_BYTES), (other, copy.member));

@@ -2,7 +2,7 @@
 //!
 //! 1. [`resolve`]: merge the log into the old checkpoint, giving the exact state at the log's present end.
 //! 2. [`victims`]: choose mostly dead segments, judged by that state.
-//! 3. [`survivors`]: copy their live records out.
+//! 3. [`survivors`]: copy their live records out, on both members or, by [`folding`], on one.
 //! 4. [`packing`]: encode the new pages and manifest.
 //! 5. [`publish`]: write survivors, pages and manifest; commit them by a new root; free what is left.
 //!
@@ -10,6 +10,7 @@
 
 mod allowance;
 mod debt;
+mod folding;
 mod losses;
 mod packing;
 mod publish;
@@ -17,6 +18,7 @@ mod resolve;
 mod room;
 mod spool;
 mod survivors;
+mod terms;
 mod urgency;
 mod victims;
 

@@ -40,6 +40,7 @@ impl Partition {
         snapshot: &Snapshot,
         draft: &mut Draft,
         renumbered: &[Option<u32>],
+        binders: usize,
     ) -> Packed {
         let size = self.segments().geometry.segment_bytes;
         let old = &snapshot.checkpoint;
@@ -82,7 +83,7 @@ impl Partition {
         }
         draft.entries = Vec::new();
 
-        let rows = renumbered.iter().flatten().count() + packed.page_runs();
+        let rows = renumbered.iter().flatten().count() + packed.page_runs() + binders;
         for part in vec![0; Manifest::length(rows, packed.pages.len())].chunks(size / 4) {
             let blank = manifest_part(None, part);
             let (run, offset, output) = packed.spool.place(blank.len());
@@ -109,7 +110,7 @@ impl Packed {
         table.extend(runs[..self.page_runs()].iter().map(|run| Holding::empty(run.segment, clock)));
         table.shrink_to_fit();
         let pages = self.pages.iter().map(|&page| PageRef { slot: first_slot + page.slot, ..page }).collect();
-        Manifest { keys, clock, table, pages }
+        Manifest { keys, clock, table, binders: Vec::new(), pages }
     }
 
     /// Writes the manifest into the room kept for it. Returns its first part, and all of them.

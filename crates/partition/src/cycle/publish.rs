@@ -10,8 +10,8 @@ use tenure_pool::Lane;
 use super::Snapshot;
 use super::resolve::Draft;
 use super::survivors::Survivors;
-use crate::format::manifest::Holding;
-use crate::format::place::{Pointer, Segment};
+use crate::format::manifest::{Holding, Manifest};
+use crate::format::place::{Pointer, Segment, SegmentCopy};
 use crate::index::Checkpoint;
 use crate::segments::{Cursor, Piece, Written};
 use crate::space::Claimed;
@@ -28,9 +28,31 @@ impl Snapshot {
         let is_dead = |segment: &Segment| !needed.contains(segment) && Some(*segment) != replay_segment;
         let mut dead: Vec<_> =
             self.checkpoint.segments().chain(self.chain.segments()).filter(is_dead).collect();
+        if !self.checkpoint.manifest.binders.is_empty() || needed.iter().any(|segment| segment.is_folded()) {
+            dead = self.unshared(dead, &needed);
+        }
         dead.sort_unstable();
         dead.dedup();
         dead
+    }
+
+    /// C21: folded segments share binders, and those that came of one segment share its other copy. So of the `dead` this
+    /// keeps the copies that nothing `needed` has, and adds the binders that hold nothing any more.
+    fn unshared(&self, dead: Vec<Segment>, needed: &FxHashSet<Segment>) -> Vec<Segment> {
+        let identity = |copy: SegmentCopy, generation| (copy, if copy.is_folded() { 0 } else { generation });
+        let mut in_use = FxHashSet::default();
+        for segment in needed.iter().filter(|segment| segment.is_folded()) {
+            in_use.extend(segment.copies().iter().map(|&copy| identity(copy, segment.generation)));
+        }
+        let remains = dead.into_iter().map(|segment| {
+            let is_shared =
+                |copy| in_use.contains(&(copy, segment.generation)) && !hooks::sabotaged("C21.shared");
+            let own = segment.copies().iter().copied().filter(|&copy| !copy.is_folded() && !is_shared(copy));
+            Segment::new(segment.generation, own)
+        });
+        let is_empty = |binder: &Segment| !in_use.contains(&(binder.copies()[0].as_folded(), 0));
+        let binders = self.checkpoint.manifest.binders.iter().copied().filter(is_empty);
+        remains.chain(binders).filter(|segment| !segment.copies().is_empty()).collect()
     }
 }
 
@@ -45,7 +67,10 @@ impl Partition {
         let mut rows = 0..;
         let renumbered: Vec<_> =
             draft.table.iter().map(|holding| is_live(holding).then(|| rows.next()).flatten()).collect();
-        let mut packed = self.pack(snapshot, &mut draft, &renumbered).await;
+        let mut binders =
+            snapshot.checkpoint.manifest.binders_of(draft.table.iter().filter(|holding| is_live(holding)));
+        let new_binders = survivors.folded_on().map_or(0, |_| survivors.spool.new_segments());
+        let mut packed = self.pack(snapshot, &mut draft, &renumbered, binders.len() + new_binders).await;
 
         let kept = draft.table.iter().filter(|holding| is_live(holding)).map(|holding| holding.segment);
         let dead = snapshot.unneeded(kept.chain(packed.spool.open().map(|open| open.segment)).collect());
@@ -54,11 +79,14 @@ impl Partition {
         let (for_survivors, for_pages) = claimed.split_at(survivors.spool.new_segments());
         let survivor_runs = survivors.spool.destinations(for_survivors.iter().map(Claimed::cursor));
         let page_runs = packed.spool.destinations(for_pages.iter().map(Claimed::cursor));
-        for (&slot, run) in survivors.slots.iter().zip(&survivor_runs) {
-            draft.table[slot as usize].segment = run.segment;
-        }
+        survivors.name_segments(&mut draft.table, &survivor_runs);
         draft.table.retain(is_live);
-        let manifest = packed.manifest(draft.table, draft.keys, snapshot.chain.open_slot(), &page_runs);
+        let folded_on = survivors.folded_on();
+        binders.extend(survivor_runs.iter().filter(|_| folded_on.is_some()).map(|run| run.segment));
+        let manifest = Manifest {
+            binders,
+            ..packed.manifest(draft.table, draft.keys, snapshot.chain.open_slot(), &page_runs)
+        };
         let (first_part, manifest_parts) = packed.fill_in(&manifest, &page_runs);
 
         let mut pieces = Vec::new();
@@ -68,14 +96,13 @@ impl Partition {
         self.cleaner.borrow_mut().pages = None;
         let is_used = |open: &Cursor| survivors.pair.as_ref().is_some_and(|pair| open.segment.is_on(pair));
         self.cleaner.borrow_mut().survivors.retain(|open| !is_used(open));
-        self.write_pieces(pieces).await?;
+        self.unless_it_lags(folded_on, self.write_pieces(pieces)).await??;
         if hooks::sabotaged("S8.early") {
             self.site.space.free(dead.clone(), self.epoch());
         }
         if dead.iter().any(|&segment| self.needs_repair(segment)) {
             hooks::probe("repair: new copies were written, and no root named them yet");
         }
-        let written = claimed.len();
         // S3: until this root counts, both checkpoints are kept.
         claimed.iter_mut().for_each(Claimed::keep);
         let rank = self.authority.amend(|root| {
@@ -90,7 +117,7 @@ impl Partition {
 
         let checkpoint = Checkpoint::new(self.id, manifest, manifest_parts, packed.page_bytes);
         let dead = snapshot.unneeded(checkpoint.segments().collect());
-        self.keep_open(survivors_end, pages_end, &dead);
+        self.keep_open(survivors_end.filter(|_| folded_on.is_none()), pages_end, &dead);
         let moves =
             draft.replaced.iter().copied().chain(survivors.moved.iter().map(|&(from, to)| (from, Some(to))));
         self.install(snapshot, checkpoint, moves, &renumbered);
@@ -103,13 +130,12 @@ impl Partition {
             "committed a checkpoint"
         );
         // S8: only now is the checkpoint that does without them committed.
-        if dead.len() > written {
-            self.site.space.note_gain(dead.len() - written);
-        }
+        self.site.space.note_exchange(claimed.iter().map(|claimed| claimed.cursor().segment), &dead);
         if dead.iter().any(|&segment| self.needs_repair(segment)) {
             hooks::probe("repair: two seats named the new copies");
         }
         self.segments().bad_copies.forget(self.id, &dead);
+        self.forget_folded_copies(&snapshot.checkpoint);
         assert!(
             self.authority.counts(rank) || hooks::sabotaged("C11.sent"),
             "C11: nothing is freed until a root that does without it counts"
@@ -123,6 +149,22 @@ impl Partition {
         self.free_unless_pinned(dead);
         self.segments().counters.checkpoints.update(|total| total + 1);
         Ok(())
+    }
+
+    /// What was found bad of those that only the `old` checkpoint had. They are never among the dead, which are whole segments.
+    fn forget_folded_copies(&self, old: &Checkpoint) {
+        let folded = |checkpoint: &Checkpoint| {
+            let mut all = FxHashSet::default();
+            for segment in checkpoint.segments() {
+                let copies = segment.copies().iter().filter(|copy| copy.is_folded());
+                all.extend(copies.map(|&copy| Segment::new(segment.generation, [copy])));
+            }
+            all
+        };
+        if self.segments().bad_copies.has_any(self.id) {
+            let gone = &folded(old) - &folded(&self.index.borrow().checkpoint);
+            self.segments().bad_copies.forget(self.id, &Vec::from_iter(gone));
+        }
     }
 
     /// S7 and C10: a root may name these only once this has returned, and so both copies have them all.

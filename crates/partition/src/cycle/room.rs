@@ -68,12 +68,15 @@ impl Partition {
                 floor if survivors.source.contains(&member) => loan.leave(member, more, floor),
                 floor => floor,
             };
-            let claimed = space.claim_with_reserve(pair, claimant, for_survivors, leave).await;
+            let claiming = space.claim_with_reserve(pair, claimant, for_survivors, leave);
+            let claimed = self.unless_it_lags(survivors.folded_on(), claiming).await?;
             loan.claimed = claimed.ok_or_else(|| self.why_no_room(pair))?;
         }
         let missing = |loan: &Loan<'_>| for_survivors + for_pages - free_pages.len() - loan.claimed.len();
         for (pair, credit) in loan.credits() {
             let count = credit.min(missing(&loan));
+            // Pages are no values, so they may leave a member that is away.
+            let pair = Members::from_iter(pair.into_iter().filter(|&member| space.is_fit(member)));
             let pair = space.pair_for_survivors(self.id, &pair);
             if let Some(pair) = pair.filter(|pair| count > 0 && space.check_choice(self.id, pair).is_ok()) {
                 let leave = |member, more, quota: Quota| loan.leave(member, more, quota.bundle);

@@ -1,9 +1,9 @@
-//! Copying the live records out of victims. They stay on their own pair of memory nodes if that is whole.
+//! Copying the live records out of victims. They stay on their own memory nodes, except in a repair.
 
 use std::cmp::Reverse;
 
 use tenure_host::{TimeSlice, hooks, next_turn};
-use tenure_pool::{Lane, Members};
+use tenure_pool::{Lane, MemberId, Members};
 
 use super::Snapshot;
 use super::resolve::Draft;
@@ -25,11 +25,18 @@ pub(super) struct Survivors {
     pub source: Members,
     /// Where they go. `None` if there were no victims.
     pub pair: Option<Members>,
-    /// The draft's row for each run of the spool. The rows of unclaimed segments name no segment yet.
-    pub slots: Vec<u32>,
+    pub rows: Rows,
     pub moved: Vec<(Pointer, Pointer)>,
     /// Of their victims.
     pub garbage_bytes: usize,
+}
+
+/// The rows of the draft that wait for the spool's segments to be claimed.
+pub(super) enum Rows {
+    /// One for each run.
+    Whole(Vec<u32>),
+    /// Each with the run that is its binder.
+    Folded { member: MemberId, rows: Vec<(u32, usize)> },
 }
 
 impl Partition {
@@ -42,6 +49,11 @@ impl Partition {
             !self.segments().has_restarted(open)
                 && self.segments().bad_copies.find(self.id, open.segment).is_none()
                 && !self.needs_repair(open.segment)
+                && !open
+                    .segment
+                    .members()
+                    .into_iter()
+                    .any(|member| self.segments().pool.is_out_of_service(member))
         };
         self.cleaner.borrow_mut().survivors.retain(is_sound);
         let replay_segment = Some(snapshot.end.segment).filter(|_| !hooks::sabotaged("S7.victim"));
@@ -60,6 +72,9 @@ impl Partition {
         if !victims.slots.is_empty() && !is_second_try {
             self.site.space.note_gain(0);
         }
+        if let Some(member) = victims.folded_on {
+            return Box::pin(self.fold(draft, &victims, member)).await;
+        }
         let source = victims.slots.first().map(|&slot| draft.table[slot as usize].segment.members());
         let pair = source.as_ref().and_then(|source| self.site.space.pair_for_survivors(self.id, source));
         victims.slots.retain(|_| pair.is_some());
@@ -70,7 +85,7 @@ impl Partition {
             spool,
             source: source.unwrap_or_default(),
             pair,
-            slots: Vec::new(),
+            rows: Rows::Whole(Vec::new()),
             moved: Vec::new(),
             garbage_bytes: victims.garbage_bytes,
         };
@@ -126,7 +141,7 @@ impl Partition {
 }
 
 /// With their positions in the draft. Oldest victims first, so that records of one age stay together.
-async fn live_records(draft: &Draft, victims: &[u32]) -> Vec<(Pointer, u32)> {
+pub(super) async fn live_records(draft: &Draft, victims: &[u32]) -> Vec<(Pointer, u32)> {
     let (mut by_slot, time_slice) = (vec![None; draft.table.len()], TimeSlice::default());
     victims.iter().for_each(|&slot| by_slot[slot as usize] = Some(Vec::new()));
     let chunks = draft.entries.chunks(ENTRIES_AT_ONCE).take_while(|_| !victims.is_empty());
@@ -153,6 +168,25 @@ async fn live_records(draft: &Draft, victims: &[u32]) -> Vec<(Pointer, u32)> {
 }
 
 impl Survivors {
+    pub fn folded_on(&self) -> Option<MemberId> {
+        if let Rows::Folded { member, .. } = self.rows { Some(member) } else { None }
+    }
+
+    /// Once it is known where the spool's `runs` go.
+    pub fn name_segments(&self, table: &mut [Holding], runs: &[Cursor]) {
+        match &self.rows {
+            Rows::Whole(slots) => {
+                slots.iter().zip(runs).for_each(|(&slot, run)| table[slot as usize].segment = run.segment)
+            }
+            Rows::Folded { rows, .. } => {
+                for &(slot, run) in rows {
+                    let segment = &mut table[slot as usize].segment;
+                    *segment = segment.folded_into(runs[run].segment.copies()[0]);
+                }
+            }
+        }
+    }
+
     fn copy(
         &mut self,
         draft: &mut Draft,
@@ -160,6 +194,7 @@ impl Survivors {
         (record, place): (&[u8], Place),
         deadline_ms: Option<u64>,
     ) {
+        let Rows::Whole(slots) = &mut self.rows else { unreachable!("a cycle either folds or copies") };
         let (run, offset, output) = self.spool.place(record.len());
         let start = output.len();
         output.extend_from_slice(record);
@@ -168,16 +203,16 @@ impl Survivors {
         let from = draft.entries[position].pointer;
         let source = &draft.table[from.slot as usize];
         let (written_at, age) = (source.written_at, source.age(draft.clock));
-        if run == self.slots.len() {
+        if run == slots.len() {
             let open = self.spool.open().filter(|_| run == 0).map(|open| open.segment);
             let row =
                 draft.table.iter().position(|holding| Some(holding.segment) == open).unwrap_or_else(|| {
                     draft.table.push(Holding::empty(Segment::NONE, written_at));
                     draft.table.len() - 1
                 });
-            self.slots.push(row as u32);
+            slots.push(row as u32);
         }
-        let to = Pointer::new(self.slots[run], offset, record.len());
+        let to = Pointer::new(slots[run], offset, record.len());
         draft.table[from.slot as usize].live_bytes -= from.length() as u32;
         let holding = &mut draft.table[to.slot as usize];
         holding.live_bytes += to.length() as u32;

@@ -5,11 +5,15 @@
 use std::cell::Cell;
 use std::fmt;
 
+use rustc_hash::FxHashSet;
 use tenure_host::hooks;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::place::{Segment, StoredSegment};
+
+/// Binders are stored as rows after the table's, with this for their live bytes.
+const BINDER: u32 = u32::MAX;
 
 /// A row of the segment table.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -104,6 +108,8 @@ pub struct Manifest {
     /// Log segments that the partition has ever filled. It wraps.
     pub clock: u32,
     pub table: Vec<Holding>,
+    /// C21: those that the table's folded copies lie in.
+    pub binders: Vec<Segment>,
     pub pages: Vec<PageRef>,
 }
 
@@ -140,12 +146,22 @@ impl Manifest {
         size_of::<StoredCounts>() + holdings * row + pages * size_of::<StoredPage>()
     }
 
+    /// Those of its binders that hold a copy of any of `rows`.
+    pub fn binders_of<'a>(&self, rows: impl Iterator<Item = &'a Holding>) -> Vec<Segment> {
+        let copies = rows.flat_map(|holding| holding.segment.copies()).filter(|copy| copy.is_folded());
+        let in_use = FxHashSet::from_iter(copies.map(|copy| copy.holder()));
+        self.binders.iter().copied().filter(|binder| in_use.contains(&binder.copies()[0])).collect()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(Manifest::length(self.table.len(), self.pages.len()));
-        let holdings = (self.table.len() as u32).into();
+        let rows = self.table.len() + self.binders.len();
+        let mut bytes = Vec::with_capacity(Manifest::length(rows, self.pages.len()));
+        let holdings = (rows as u32).into();
         let (keys, hidden_keys) = (self.keys.visible.into(), self.keys.hidden.into());
         bytes.extend(StoredCounts { keys, hidden_keys, clock: self.clock.into(), holdings }.as_bytes());
-        for holding in &self.table {
+        let binders =
+            self.binders.iter().map(|&binder| Holding { live_bytes: BINDER, ..Holding::empty(binder, 0) });
+        for holding in self.table.iter().cloned().chain(binders) {
             bytes.extend(StoredSegment::from(holding.segment).as_bytes());
             let stored = StoredHolding {
                 live_bytes: holding.live_bytes.into(),
@@ -177,17 +193,19 @@ impl Manifest {
                 review_at_ms: stored.review_at_ms.get().into(),
             })
         };
-        let table = table.chunks(row_bytes).map(holding).collect::<Option<_>>()?;
+        let mut table: Vec<_> = table.chunks(row_bytes).map(holding).collect::<Option<_>>()?;
+        let binders = table.extract_if(.., |row| row.live_bytes == BINDER).map(|row| row.segment).collect();
         let page = |stored: &StoredPage| PageRef {
             first_hash: stored.first_hash.get(),
             slot: stored.slot.get(),
             unit: stored.unit.get(),
             length: stored.length.get(),
         };
-        pages.iter().all(|page| page.slot < counts.holdings).then(|| Manifest {
+        pages.iter().all(|page| (page.slot.get() as usize) < table.len()).then(|| Manifest {
             keys: KeyCounts { visible: counts.keys.get(), hidden: counts.hidden_keys.get() },
             clock: counts.clock.get(),
             table,
+            binders,
             pages: pages.iter().map(page).collect(),
         })
     }

@@ -1,5 +1,6 @@
 //! The bytes that a partition keeps in the pool. Nothing here does I/O. `docs/partition-format.md` draws them.
 
+pub mod binder;
 pub mod footer;
 mod gaps;
 pub mod header;

@@ -19,6 +19,31 @@ pub struct SegmentCopy {
     pub index: u32,
 }
 
+/// Set in the index of a copy that lies in a [binder](super::binder). No member has so many segments.
+const FOLDED: u32 = 1 << 31;
+
+impl SegmentCopy {
+    /// Stands for one that has yet to be claimed.
+    pub fn unclaimed(member: MemberId) -> SegmentCopy {
+        SegmentCopy { member, index: !FOLDED }
+    }
+
+    #[inline]
+    pub fn is_folded(self) -> bool {
+        self.index & FOLDED != 0
+    }
+
+    /// A copy that lies in this binder.
+    pub fn as_folded(self) -> SegmentCopy {
+        SegmentCopy { index: self.index | FOLDED, ..self }
+    }
+
+    /// Its binder, or else itself.
+    pub fn holder(self) -> SegmentCopy {
+        SegmentCopy { index: self.index & !FOLDED, ..self }
+    }
+}
+
 const NO_COPY: SegmentCopy = SegmentCopy { member: NO_MEMBER, index: 0 };
 
 /// One use of a segment, from its claim until it is freed. Its copies have the same generation and the same records.
@@ -57,6 +82,18 @@ impl Segment {
         self.copies().len() == members.len() && members.iter().all(|&member| self.copy_on(member).is_some())
     }
 
+    /// C21: whether either copy is.
+    #[inline]
+    pub fn is_folded(self) -> bool {
+        self.copies.into_iter().any(SegmentCopy::is_folded)
+    }
+
+    pub fn folded_into(self, binder: SegmentCopy) -> Segment {
+        let copies =
+            self.copies.map(|copy| if copy.member == binder.member { binder.as_folded() } else { copy });
+        Segment { copies, ..self }
+    }
+
     pub fn at(self, offset: usize, length: usize) -> Location {
         Location { segment: self, offset: offset as u32, length: length as u32 }
     }
@@ -83,8 +120,10 @@ impl Location {
 impl fmt::Display for Location {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "offset {}", self.offset)?;
-        for (SegmentCopy { member, index }, joint) in self.segment.copies().iter().zip(["of", "and of"]) {
-            write!(formatter, " {joint} segment {index} on memory node {member}")?;
+        for (copy, joint) in self.segment.copies().iter().zip(["of", "and of"]) {
+            let SegmentCopy { member, index } = copy.holder();
+            let within = if copy.is_folded() { " a copy that is folded into" } else { "" };
+            write!(formatter, " {joint}{within} segment {index} on memory node {member}")?;
         }
         Ok(())
     }

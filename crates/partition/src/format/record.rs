@@ -43,10 +43,19 @@ pub enum Kind {
     Page,
     Manifest,
     Opening,
+    Contents,
 }
 
-const KINDS: [Kind; 7] =
-    [Kind::Value, Kind::Tombstone, Kind::Marker, Kind::Footer, Kind::Page, Kind::Manifest, Kind::Opening];
+const KINDS: [Kind; 8] = [
+    Kind::Value,
+    Kind::Tombstone,
+    Kind::Marker,
+    Kind::Footer,
+    Kind::Page,
+    Kind::Manifest,
+    Kind::Opening,
+    Kind::Contents,
+];
 
 /// Which part of a value a record holds, when the value takes several. Each repeats the key, so the index
 /// and the cleaner treat fragments like any other record.

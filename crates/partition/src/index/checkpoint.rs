@@ -93,6 +93,12 @@ impl Checkpoint {
             .chain(self.manifest_parts.iter().map(|part| part.segment))
     }
 
+    /// Those, and the binders that their folded copies lie in. Nothing of these may be freed.
+    pub fn segments_and_binders(&self) -> impl Iterator<Item = Segment> {
+        self.segments()
+            .chain(self.manifest.binders.iter().copied().filter(|_| !hooks::sabotaged("C21.swept")))
+    }
+
     /// Its pages, and the parts of its manifest.
     pub fn own_records(&self) -> impl Iterator<Item = Location> {
         self.manifest
@@ -108,7 +114,10 @@ impl Checkpoint {
     }
 
     pub fn directory_bytes(&self) -> usize {
-        size_of_val(&*self.manifest.table) + size_of_val(&*self.manifest.pages) + size_of_val(&*self.starts)
+        size_of_val(&*self.manifest.table)
+            + size_of_val(&*self.manifest.binders)
+            + size_of_val(&*self.manifest.pages)
+            + size_of_val(&*self.starts)
     }
 
     pub fn overhead_bytes(&self) -> usize {

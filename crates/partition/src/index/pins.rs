@@ -121,7 +121,7 @@ impl Partition {
                 tail.extend(newest.pointers.iter().map(|&pointer| (newest.hash, pointer)));
             }
             let (checkpoint, used_at) = (index.checkpoint.clone(), now());
-            let segments = checkpoint.segments().chain(log.chain.segments());
+            let segments = checkpoint.segments_and_binders().chain(log.chain.segments());
             let generations = segments.map(|segment| segment.generation).collect();
             pins.holders
                 .insert(id, Holder { pin: None, checkpoint: checkpoint.clone(), generations, used_at });

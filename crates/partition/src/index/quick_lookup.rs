@@ -121,7 +121,7 @@ impl Partition {
     fn ask_for(&self, location: Location, served: Served, is_page: bool) -> QuickLookup {
         let segments = self.segments();
         let (copy, _) = segments.by_preference(self.id, location.segment);
-        let link = segments.pool.live_link(copy.member, Lane::Request);
+        let link = segments.pool.live_link(copy.member, Lane::Request).filter(|_| !copy.is_folded());
         link.filter(Link::has_room_to_read).map_or(QuickLookup::Unsure, |link| {
             let nominee = Nominee { location, member: copy.member, served, is_page };
             QuickLookup::Reading(nominee, segments.read_on(&link, copy, location))

@@ -75,13 +75,20 @@ pub async fn adopt(
             header.is_none_or(is_held).then(|| Header::of_generation(segment.generation, state))
         };
         let mut is_kept = false;
-        for copy in segment.copies().iter().filter(|copy| !segments.pool.is_lost(copy.member)) {
+        for copy in
+            segment.copies().iter().filter(|copy| !copy.is_folded() && !segments.pool.is_lost(copy.member))
+        {
             is_kept |= revise(segments, copy.member, copy.index, adopted).await?;
         }
         Ok((!is_kept).then_some(segment))
     };
-    let outcomes = stream::iter(needed).map(adopt_one).buffer_unordered(AT_ONCE);
-    outcomes.try_filter_map(async |gone| Ok(gone)).try_collect().await
+    let outcomes = stream::iter(needed.iter().copied()).map(adopt_one).buffer_unordered(AT_ONCE);
+    let mut gone: FxHashSet<_> =
+        outcomes.try_filter_map(async |gone| Ok::<_, Error>(gone)).try_collect().await?;
+    let binders = needed.difference(&gone).filter(|kept| kept.copies().len() == 1);
+    let folded = FxHashSet::from_iter(binders.map(|binder| binder.copies()[0].as_folded()));
+    gone.retain(|segment| !segment.copies().iter().any(|copy| folded.contains(copy)));
+    Ok(gone)
 }
 
 async fn revise_all(

@@ -39,7 +39,8 @@ impl Site {
         let checkpoint = if_readable(loaded)?.unwrap_or_else(empty);
         let replay = Replay::new(id, root.replay, checkpoint.manifest.clock);
         let replay = replay.read_remains(segments, (id, epoch), &root).await?;
-        let needed: FxHashSet<Segment> = checkpoint.segments().chain(replay.chain.segments()).collect();
+        let needed: FxHashSet<Segment> =
+            checkpoint.segments_and_binders().chain(replay.chain.segments()).collect();
         let has_lost_copy = needed.iter().any(|segment| segment.copy_on(lost).is_some());
         if !(seized_seats.may_be_old || has_lost_manifest || has_lost_copy) {
             return Ok(());

@@ -6,15 +6,25 @@ use std::collections::hash_map::Entry;
 use rustc_hash::FxHashMap;
 use tenure_pool::{MemberId, PartitionId};
 
-use crate::format::place::Segment;
+use crate::format::place::{Segment, SegmentCopy};
 use crate::format::root::Lack;
 
 #[derive(Default)]
 struct Known {
-    /// The copy that was last found bad, and all that were: both may be, in different places.
-    members: FxHashMap<Segment, (MemberId, Lack)>,
+    /// By copy and generation, since a copy outlives its segment's row if the other is folded (C21). Each has the count of
+    /// findings at its latest: both of a segment's copies may be bad, in different places.
+    copies: FxHashMap<(SegmentCopy, u64), u64>,
+    findings: u64,
     /// A partition can come back to this worker while a task still has its earlier owner.
     owners: usize,
+}
+
+impl Known {
+    fn of(&self, segment: &Segment) -> impl Iterator<Item = (u64, MemberId)> {
+        let finding =
+            |&copy: &SegmentCopy| Some((*self.copies.get(&(copy, segment.generation))?, copy.member));
+        segment.copies().iter().filter_map(finding)
+    }
 }
 
 #[derive(Default)]
@@ -36,36 +46,42 @@ impl BadCopies {
     }
 
     pub fn note(&self, partition: PartitionId, segment: Segment, member: MemberId) {
-        let lack = self.lack(partition, segment).and(Lack::On(member));
-        self.0.borrow_mut().entry(partition).or_default().members.insert(segment, (member, lack));
+        let mut all = self.0.borrow_mut();
+        let known = all.entry(partition).or_default();
+        known.findings += 1;
+        known.copies.extend(segment.copy_on(member).map(|copy| ((copy, segment.generation), known.findings)));
     }
 
     pub fn forget(&self, partition: PartitionId, dead: &[Segment]) {
-        if let Some(known) = self.0.borrow_mut().get_mut(&partition).filter(|known| !known.members.is_empty())
-        {
-            dead.iter().for_each(|segment| _ = known.members.remove(segment));
+        let mut all = self.0.borrow_mut();
+        let Some(known) = all.get_mut(&partition).filter(|known| !known.copies.is_empty()) else { return };
+        for segment in dead {
+            for &copy in segment.copies() {
+                known.copies.remove(&(copy, segment.generation));
+            }
         }
     }
 
     pub fn has_any(&self, partition: PartitionId) -> bool {
-        self.0.borrow().get(&partition).is_some_and(|known| !known.members.is_empty())
+        self.0.borrow().get(&partition).is_some_and(|known| !known.copies.is_empty())
     }
 
+    /// The copy that was last found bad.
     #[inline]
     pub fn find(&self, partition: PartitionId, segment: Segment) -> Option<MemberId> {
-        Some(self.0.borrow().get(&partition)?.members.get(&segment)?.0)
+        Some(self.0.borrow().get(&partition).filter(|known| !known.copies.is_empty())?.of(&segment).max()?.1)
     }
 
     pub fn lack(&self, partition: PartitionId, segment: Segment) -> Lack {
         let all = self.0.borrow();
-        all.get(&partition).and_then(|known| known.members.get(&segment)).map_or(Lack::None, |found| found.1)
+        let bad = all.get(&partition).into_iter().flat_map(|known| known.of(&segment));
+        bad.map(|(_, member)| Lack::On(member)).fold(Lack::None, Lack::and)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::format::place::SegmentCopy;
 
     #[test]
     fn an_earlier_owner_that_goes_late_takes_no_finding_with_it() {

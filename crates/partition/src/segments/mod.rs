@@ -1,6 +1,7 @@
 //! Reading and writing inside segments. This is the one place that deals with a segment's two copies.
 
 mod bad_copies;
+mod folded;
 mod read;
 mod write;
 
@@ -48,6 +49,10 @@ impl Segments {
     }
 
     pub fn address(&self, copy: SegmentCopy, offset: usize) -> u64 {
+        assert!(
+            !copy.is_folded(),
+            "C21: a folded copy is found only through its binder, and is never written to"
+        );
         self.pool.segment_address(copy.member, copy.index) + offset as u64
     }
 }

@@ -67,10 +67,17 @@ impl Segments {
         let bad = self.bad_copies.find(partition, segment);
         let drawbacks = |copy: SegmentCopy| {
             let all = self.pool.drawbacks(copy.member);
-            (bad == Some(copy.member), if prefers_second.is_some() { all.of_health_alone() } else { all })
+            // C21: a folded copy takes two round trips.
+            let cost = if prefers_second.is_some() {
+                (false, all.of_health_alone())
+            } else {
+                (copy.is_folded(), all)
+            };
+            (bad == Some(copy.member), all.of_health_alone(), cost)
         };
         let of_first = drawbacks(first);
-        let is_first_best = of_first == (false, Drawbacks::NONE) || of_first <= drawbacks(second);
+        let is_first_best =
+            of_first == (false, Drawbacks::NONE, (false, Drawbacks::NONE)) || of_first <= drawbacks(second);
         if is_first_best { (first, Some(second)) } else { (second, Some(first)) }
     }
 
@@ -129,6 +136,9 @@ impl Segments {
 
     /// Whatever this copy has there.
     pub async fn read_copy(&self, copy: SegmentCopy, location: Location, lane: Lane) -> Result<Bytes, Error> {
+        if copy.is_folded() {
+            return Box::pin(self.read_folded(copy, location, lane)).await;
+        }
         let (address, length) = self.range(copy, location);
         Ok(self.pool.read(copy.member, lane, address, length).await?)
     }
@@ -186,10 +196,12 @@ impl Segments {
         let mut order: Vec<usize> = (0..locations.len()).collect();
         order.sort_unstable_by_key(|&which| locations[which]);
         let end = |which: usize| locations[which].offset + locations[which].length;
+        // A folded copy has nothing in place of a gap.
+        let gap = |segment: Segment| if segment.is_folded() { 0 } else { WORTHWHILE_GAP };
         let runs: Vec<&[usize]> = order
             .chunk_by(|&left, &right| {
                 locations[left].segment == locations[right].segment
-                    && locations[right].offset <= end(left) + WORTHWHILE_GAP
+                    && locations[right].offset <= end(left) + gap(locations[left].segment)
             })
             .collect();
         let spans = runs.iter().map(|run| {
@@ -229,10 +241,18 @@ impl Segments {
         locations: impl Iterator<Item = Location>,
         lane: Lane,
     ) -> Vec<Bytes> {
-        let mut reads = Vec::new();
-        for location in locations {
-            let ((copy, _), members) =
-                (self.by_preference(partition, location.segment), location.segment.members());
+        let mut wanted =
+            Vec::from_iter(locations.map(|at| Some((self.by_preference(partition, at.segment).0, at))));
+        if wanted.iter().flatten().any(|(copy, _)| copy.is_folded()) {
+            Box::pin(self.find_in_binders(&mut wanted, lane)).await;
+        }
+        let mut reads = Vec::with_capacity(wanted.len());
+        for wanted in wanted {
+            let Some((copy, location)) = wanted else {
+                reads.push(None);
+                continue;
+            };
+            let members = location.segment.members();
             let link = match self.pool.live_link(copy.member, lane) {
                 None if reads.is_empty() => {
                     let linking = self.pool.unless_one_lags(&members, self.pool.link(copy.member, lane));

@@ -10,10 +10,10 @@ mod claim;
 mod demand;
 mod free;
 mod headers;
-mod outage;
 mod pairs;
 mod reserve;
 mod shares;
+mod shedding;
 mod stranding;
 mod survey;
 #[cfg(test)]
@@ -33,8 +33,8 @@ pub(crate) use self::claim::{Claimant, Claimed};
 pub(crate) use self::demand::Demand;
 pub(crate) use self::headers::all_headers;
 pub use self::headers::used_segments;
-use self::outage::Outage;
 pub(crate) use self::reserve::quota;
+use self::shedding::Shedding;
 use self::survey::Knowledge;
 pub(crate) use self::throttle::Purpose;
 use self::throttle::Throttle;
@@ -54,7 +54,7 @@ pub(crate) struct Space {
     fenced: RefCell<BTreeMap<PartitionId, Weak<Partition>>>,
     balance: Balance,
     throttle: Throttle,
-    outage: Outage,
+    shedding: Shedding,
     full: Cell<bool>,
     /// From when cleaning leaves no room for copies in different zones, until some is seen again.
     are_zones_full: Cell<bool>,
@@ -70,13 +70,12 @@ impl Space {
             fenced: RefCell::default(),
             balance: Balance::default(),
             throttle: Throttle::default(),
-            outage: Outage::default(),
+            shedding: Shedding::default(),
             full: Cell::new(false),
             are_zones_full: Cell::new(false),
             unreached: RefCell::default(),
         });
         spawn(survey::patrol(Rc::downgrade(&space)));
-        spawn(outage::watch(Rc::downgrade(&space)));
         space
     }
 

@@ -12,6 +12,7 @@ use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tenure_host::hooks;
 use tenure_pool::{Health, MemberId, Members, PartitionId, PoolError, Sharing};
 
 use super::{Claimant, Claimed, Space};
@@ -265,25 +266,19 @@ impl Space {
         }
     }
 
-    /// C11: where the survivors of a victim on `members` go. That is its own pair, unless part of that is missing or
-    /// unfit, or a repair separates it.
+    /// C11: where the survivors of a victim on `members` go. That is its own pair, unless a copy is missing, or
+    /// on a member that departs, or a repair separates them.
     pub fn pair_for_survivors(&self, partition: PartitionId, members: &[MemberId]) -> Option<Members> {
         let pool = &self.segments.pool;
-        let must_move =
-            members.len() < self.copies() || members.iter().any(|&member| !pool.is_active(member));
+        let must_move = members.len() < self.copies()
+            || members.iter().any(|&member| {
+                !pool.is_active(member) || !self.is_fit(member) && hooks::sabotaged("C11.waits")
+            });
         let is_repair = pool.is_repair_wanted() && (must_move || self.can_separate(members));
-        if members.len() == self.copies()
-            && members.iter().all(|&member| self.is_usable(member))
-            && !self.has_healthier_pair(partition, members)
-            && !is_repair
-        {
-            return Some(members.into());
+        if !must_move && !is_repair {
+            return self.check_choice(partition, members).ok().map(|()| members.into());
         }
-        let mut preferred = if must_move || is_repair {
-            self.preferred_members(partition)
-        } else {
-            self.allowed_members(partition)
-        };
+        let mut preferred = self.preferred_members(partition);
         // Room comes before keeping a member, or a repair would wait for a full one while others stood empty.
         preferred.sort_by_key(|&member| {
             (!self.is_fit(member), !self.has_room(member), !members.contains(&member))

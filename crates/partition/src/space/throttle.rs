@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use futures_util::lock::Mutex;
 use tenure_host::{Instant, Signal, hooks, now, sleep, timeout};
-use tenure_pool::{MemberId, PartitionId};
+use tenure_pool::{Health, MemberId, PartitionId};
 
 use super::{Claimant, Claimed, Space};
 use crate::Error;
+use crate::format::place::Segment;
 use crate::format::reserve::Quota;
 use crate::segments::RETRY_PAUSE;
 
@@ -23,10 +24,6 @@ const MOST_CREDIT: usize = 128;
 const STALE_GAIN: Duration = Duration::from_millis(300);
 /// Puts this near their deadline take a segment from any memory node.
 const LAST_RESORT: Duration = Duration::from_millis(700);
-/// Writes that still wait this near their deadline would be refused, unless values leave a member that is away.
-const LAST_CHANCE: Duration = Duration::from_millis(300);
-/// So would those in a [`Shortage`] this long. Moving values comes before sharing a zone, and before [`HOPELESS`].
-const PRESSING: Duration = Duration::from_millis(650);
 /// The pool is called full when a [`Shortage`] has lasted this long. Until then another worker's cleaning may end it.
 const HOPELESS: Duration = Duration::from_millis(900);
 /// While a member is away, cycles queue for the reserve or wait to learn of its silence, so cleaning has longer pauses.
@@ -72,10 +69,6 @@ impl Throttle {
         self.shortage.get().filter(|shortage| shortage.last_met.elapsed() < STALE_SHORTAGE)
     }
 
-    pub fn forget_shortage(&self) {
-        self.shortage.set(None);
-    }
-
     fn is_hopeless(&self, is_outage: bool) -> bool {
         let patience = if is_outage { HOPELESS_IN_OUTAGE } else { HOPELESS };
         self.shortage().is_some_and(|shortage| shortage.began.elapsed() >= patience)
@@ -107,6 +100,16 @@ impl Space {
         self.segments.pool.members().into_iter().any(|member| self.is_starved(member))
     }
 
+    /// A cycle has `taken` some segments, and `freed` others. Room on a member that is away is no gain.
+    pub fn note_exchange(&self, taken: impl Iterator<Item = Segment>, freed: &[Segment]) {
+        let freed =
+            freed.iter().flat_map(|segment| segment.members()).filter(|&member| self.is_usable(member));
+        let gain = freed.count().saturating_sub(taken.flat_map(Segment::members).count());
+        if gain > 0 {
+            self.note_gain(gain.div_ceil(self.copies()));
+        }
+    }
+
     /// A cycle has freed this many segments more than it took, or is about to.
     pub fn note_gain(&self, segments: usize) {
         let throttle = &self.throttle;
@@ -119,17 +122,12 @@ impl Space {
     /// A batch of puts has `gained` some of the segments that it `wanted`. Fails if it should give up.
     pub fn note_claim(&self, wanted: usize, gained: usize) -> Result<(), Error> {
         self.throttle.note_claim(wanted, gained);
-        if self.throttle.shortage().is_some_and(|shortage| shortage.began.elapsed() >= PRESSING) {
-            self.note_pressure();
-        }
         if self.throttle.shortage().is_some_and(|shortage| self.note_fruitless_wait(shortage.began.elapsed()))
         {
             return Ok(());
         }
         if gained == 0 && self.throttle.is_hopeless(self.has_ailing_member()) && self.is_any_starved() {
-            hooks::probe("space: the pool was full");
-            self.full.set(true);
-            return Err(Error::Full);
+            return Err(self.refuse_puts());
         }
         Ok(())
     }
@@ -138,15 +136,25 @@ impl Space {
         self.throttle.lasted_at.get().is_some_and(|then| then.elapsed() < FAR_CLAIMS)
     }
 
-    /// A write has had to wait for room.
-    fn note_wait(&self, deadline: Instant) {
-        if deadline < now() + LAST_CHANCE {
-            self.note_pressure();
-        }
+    /// For one that lags: whether puts have come to need the garbage there.
+    pub fn is_worth_a_wait(&self, member: MemberId) -> bool {
+        self.had_lasting_shortage()
+            && self.is_starved(member)
+            && self.is_usable(member)
+            && !self.segments.pool.is_out_of_service(member)
     }
 
-    pub(super) fn cleaning_pays(&self) -> bool {
-        self.throttle.gained_at.get().is_some_and(|then| then.elapsed() < STALE_GAIN)
+    fn has_ailing_member(&self) -> bool {
+        let pool = &self.segments.pool;
+        pool.members().into_iter().any(|member| pool.health(member) != Health::Sound)
+    }
+
+    fn cleaning_pays(&self) -> bool {
+        self.has_gained_within(STALE_GAIN)
+    }
+
+    pub(super) fn has_gained_within(&self, time: Duration) -> bool {
+        self.throttle.gained_at.get().is_some_and(|then| then.elapsed() < time)
     }
 
     /// How many of `count` segments puts may have now.
@@ -182,8 +190,11 @@ impl Space {
     ) -> Result<Vec<Claimed>, Error> {
         let claimed = match purpose {
             Purpose::Puts => self.claim_for_puts(claimant, count, deadline).await,
-            // A whole bundle is left, for the cycle that turns deletes into free space.
-            Purpose::Relief => self.claim_all(claimant, count, deadline, |quota| quota.bundle).await,
+            // A whole bundle is left, for the cycle that turns deletes into free space. T10: so is room for its
+            // checkpoint to grow, as each borrowed segment that stays lengthens the manifest.
+            Purpose::Relief => {
+                self.claim_all(claimant, count, deadline, |quota| quota.bundle + quota.survivors / 2).await
+            }
             Purpose::Settling => self.claim_all(claimant, count, deadline, |_| usize::MAX).await,
         };
         claimed.map_err(|error| self.explain(claimant.partition, error))
@@ -215,7 +226,6 @@ impl Space {
             {
                 return Ok(claimed);
             }
-            self.note_wait(deadline);
             if now() >= deadline {
                 return Err(Error::NO_ROOM);
             }
@@ -231,7 +241,7 @@ impl Space {
         count: usize,
         deadline: Instant,
     ) -> Result<Vec<Claimed>, Error> {
-        let throttle = &self.throttle;
+        let (throttle, began) = (&self.throttle, now());
         let mut turn = None;
         while now() < deadline {
             let Some(pair) = self.best_pair(claimant.partition) else {
@@ -252,12 +262,14 @@ impl Space {
                 }
                 self.note_claim(count, 0)?;
             }
+            if self.should_shed(began.elapsed(), &pair) {
+                return Err(self.refuse_puts());
+            }
             hooks::probe("space: puts waited for the cleaner");
             match turn {
                 Some(_) => _ = timeout(RETRY_PAUSE, throttle.gained.notified()).await,
                 None => turn = timeout(deadline - now(), throttle.queue.lock()).await,
             }
-            self.note_wait(deadline);
         }
         Err(Error::NO_ROOM)
     }
@@ -287,8 +299,6 @@ mod tests {
             let space = Space::start(Rc::new(Segments::new(pool.clone())));
             nodes[2].stop();
             while pool.read(MemberId(2), Lane::Request, 0, 1).await.is_ok() || !space.has_ailing_member() {}
-            // Values may move already, so nothing else puts the verdict off.
-            space.note_pressure();
             let began = now();
             while space.note_claim(1, 0).is_ok() {
                 assert!(began.elapsed() < 5 * PAUSE, "the pool is never called full");

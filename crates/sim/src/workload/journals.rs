@@ -11,8 +11,6 @@ use crate::world::{MachineId, World};
 
 /// Begins the tag of keys that are written once, so that any later sight of them is a copy.
 pub const STILL_PREFIX: &str = "still:";
-/// C11 lets values leave a pair with a node out of reach, but only after this.
-const SPACE_RAN_LOW: &str = "cycle: space was too low to wait for a copy";
 
 pub struct Journals {
     copies: usize,
@@ -39,8 +37,7 @@ impl Journals {
         for key in sightings.filter_map(|at| journal.get(at..at + STILL_PREFIX.len() + 2)) {
             let mut all_homes = self.still_homes.borrow_mut();
             let homes = all_homes.entry(key.to_vec()).or_default();
-            let may_move = self.values_may_move.get() || world.hooks.has_reached(SPACE_RAN_LOW);
-            if homes.insert(machine) && homes.len() > self.copies && !may_move {
+            if homes.insert(machine) && homes.len() > self.copies && !self.values_may_move.get() {
                 world.fail(format_args!("a value moved between memory nodes: {}", key.escape_ascii()));
             }
         }

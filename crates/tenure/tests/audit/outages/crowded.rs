@@ -91,7 +91,7 @@ fn no_value_moves_while_garbage_on_whole_pairs_serves_the_puts() {
 
 /// The one owner that is written to soon has no garbage left, and the others have no put that waits.
 #[test]
-fn idle_owners_move_values_rather_than_let_puts_be_refused() {
+fn idle_owners_make_room_rather_than_let_puts_be_refused() {
     let mut trial = start();
     // Two hot keys are written beside each cold one, which is thus left in a segment that is mostly dead.
     let keys = |cold| [cold, MOST_KEYS + cold % 500, MOST_KEYS + 500 + cold % 500];
@@ -100,13 +100,37 @@ fn idle_owners_move_values_rather_than_let_puts_be_refused() {
     }
     trial.fleet.kill(Memory(1)).unwrap();
     let mut idle = trial.compute_nodes();
+    let cleaned_before =
+        BTreeMap::from_iter(idle.iter().map(|&node| (node, trial.reading(node, "survivor_bytes"))));
     for first in (0..MOST_KEYS / 2).step_by(200) {
         let refusals = put(&mut trial, (first..first + 200).map(|number| ("one".into(), number)));
         assert_eq!(refusals.iter().find(|refusal| refusal.contains("OOM")), None);
         let written_to = trial.map().node_for("one");
         idle.retain(|&node| Some(trial.address(node)) != written_to);
     }
-    assert!(idle.into_iter().any(|node| trial.reading(node, "relocated_bytes") > 0));
+    assert!(idle.into_iter().any(|node| trial.reading(node, "survivor_bytes") > cleaned_before[&node]));
+    assert_eq!(total(&trial, "relocated_bytes"), 0);
+}
+
+/// Whole pairs' garbage is used up early. The member that returns is then the only source of what it held.
+#[test]
+fn no_value_moves_however_long_outages_last() {
+    const KEYS: usize = MOST_KEYS * 19 / 20;
+    let mut trial = start();
+    load(&mut trial, 0..KEYS);
+    for node in [Memory(1), Memory(0)] {
+        trial.fleet.kill(node).unwrap();
+        // A fifth of the keys are never written again.
+        let hot = || std::iter::repeat_with(|| rand::random_range(..KEYS)).filter(|key| key % 5 > 0);
+        for _ in 0..3 * KEYS / 500 {
+            put(&mut trial, hot().take(500).map(spread));
+        }
+        trial.fleet.restart(node).unwrap();
+        trial.await_safety();
+    }
+    assert!(total(&trial, "survivor_bytes") > MEMORY_BYTES);
+    assert_eq!(total(&trial, "relocated_bytes"), 0);
+    trial.check();
 }
 
 #[test]

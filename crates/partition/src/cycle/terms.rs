@@ -1,0 +1,65 @@
+//! How hard, and in which way, the segments on one pair of memory nodes are cleaned.
+//!
+//! No partition has a quota. Each sets its bar by how full it measures the memory node to be, so all of
+//! them settle at the same bar, and garbage stays where it is dearest to remove.
+
+use tenure_host::hooks;
+use tenure_pool::{Health, MemberId, Members};
+
+use crate::Partition;
+
+/// With this share of a node free, only segments that are almost dead are cleaned.
+const RELAXED_FREE_SHARE: f32 = 0.12;
+/// With this share free, any garbage is. It is above the share at which puts are held back, so that they do not
+/// wait for a cleaner that is still passing victims over.
+const DESPERATE_FREE_SHARE: f32 = 0.03;
+/// With more free, victims that have a copy out of reach wait for it. Most are back before their room is needed.
+const LOW_FREE_SHARE: f32 = 0.06;
+const LEAST_LIVE_BAR: f32 = 0.04;
+pub(super) const MOST_LIVE_BAR: f32 = 0.93;
+
+pub(super) struct Terms {
+    /// The member that needs the room. A victim is one of its segments.
+    pub member: MemberId,
+    /// C21: whether that member's copies are folded. Otherwise the survivors get two new copies.
+    pub folds: bool,
+    /// The least garbage per live byte that is worth cleaning.
+    pub bar: f32,
+    pub is_tight: bool,
+    pub is_starved: bool,
+}
+
+impl Partition {
+    /// For the segments on `pair`, or for those there that `are_folded` on either side. `None` if they must wait.
+    pub(super) fn terms(&self, pair: &[MemberId], are_folded: bool) -> Option<Terms> {
+        let (space, pool) = (&self.site.space, &self.segments().pool);
+        // Puts wait for cycles, so a cycle waits for a member that lags only when they need the room there.
+        let takes_part = |&member: &MemberId| {
+            pool.health(member) == Health::Sound
+                || space.is_worth_a_wait(member) && space.check_choice(self.id, pair).is_ok()
+                || hooks::sabotaged("C11.waits")
+        };
+        let mut members = Members::from_iter(pair.iter().copied().filter(takes_part));
+        members.sort_by_key(|&member| (!space.is_starved(member), space.free_share(member).to_bits()));
+        let (&member, others) = members.split_first()?;
+        let (free, is_starved) = (space.free_share(member), space.is_starved(member));
+        // C11: a failure copies no value to another member.
+        let absent = pair.iter().copied().find(|other| !members.contains(other));
+        let can_wait = |absent| match pool.is_out_of_service(absent) {
+            true => free >= LOW_FREE_SHARE,
+            false => !space.is_tight(member),
+        };
+        if absent.is_some_and(can_wait) && !is_starved {
+            return None;
+        }
+        // Once copies are folded, emptying a segment of one member may free nothing on the other.
+        let folds = absent.is_some()
+            || others
+                .iter()
+                .any(|&other| are_folded && space.is_starved(other) || hooks::provoke("cycle: fold"));
+        let live = ((RELAXED_FREE_SHARE - free) / (RELAXED_FREE_SHARE - DESPERATE_FREE_SHARE))
+            .clamp(LEAST_LIVE_BAR, MOST_LIVE_BAR);
+        let (bar, is_tight) = ((1.0 - live) / live, space.is_any_tight(&members));
+        (!folds || space.is_fit(member)).then_some(Terms { member, folds, bar, is_tight, is_starved })
+    }
+}

@@ -1,0 +1,42 @@
+# Folding: losing a zone, and writing on
+
+## The problem
+
+Nine memory nodes in three zones lost one zone, under 20,000 requests a second of which 35% were uniform puts. In a pool of three times the data every put soon failed, and the cleaner moved 31 GB in a store of 0.63 GB.
+At 3.75 times, requests still waited over 5 s.
+
+Two thirds of all segments had a copy in the absent zone. Cleaning one freed a segment on one node, and wrote its survivors to two. So a victim that was more than half live lost room, and the cleaner took it all the same.
+It also copied stored values because of a failure, which the brief forbids ([B68](bugs/B68-outage-copies-values.md)).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Count a survivor twice when its victim has one copy in reach | Always gains, on paper, and is a few lines. But values still move, and a timer must still decide when that is allowed. |
+| Copy survivors to one node, and give them a second copy on the return | Acknowledged values have one copy meanwhile. |
+| Point the index at the new copy, and keep a map back to the absent one | Reads stay at one round trip. But the map is needed just when the new copy's node has died, so it needs two copies and a cleaner of its own. |
+| A second pointer for each key | Every index grows by half, for a rare state. |
+| **Keep the pointer, and pack the copy in reach behind a table of contents** | Chosen. |
+
+The earlier analysis had rejected this family because "a record's check depends on its place". It does, but the place is a generation and an offset, not an address. A record can lie anywhere and keep them.
+So the index and the absent copy are untouched, the contents die with the copy that they describe, and wrong contents can only make a read fail.
+
+## What follows from it
+
+- **The contents are not cached.** A cache could be stale when a binder's segment is used again for the same records. Bulk reads fetch each binder's contents once; a client's uncached read pays one more round trip.
+- **A segment may be split over binders,** as rows of the table that share the other copy. Whole copies that are 60% live would never fit two to a binder.
+- **So a victim is one member's segment, not a row,** and frees are reckoned by copy.
+- **Bad copies are remembered by copy too.** Keyed by row, a finding about the absent copy would have vanished when the other was folded.
+- The three timers that decided when values might move are gone, and the simulator's check that none does has lost its exception.
+
+## Measured
+
+One run each, with debug builds on three cores of a busy machine: 483,000 keys of 1 KB in a pool of 3.75 times that, and the zone killed.
+
+| | Files | Outage | Failed | Longest wait | Cleaned | Moved to other nodes |
+|---|---|---|---|---|---|---|
+| Before | On a shared disk | 80 s | 4,238 | over 5 s | 3.3 GB | 261 MB |
+| Folding | In memory | 70 s | 0 | 142 ms | 1.0 GB | 0 |
+| Folding | In memory | 230 s | 0 | 161 ms | 5.7 GB | 0 |
+
+The longest wait is the takeover's. The last run puts 3.3 times as many values as there are keys.
