@@ -29,7 +29,7 @@ def main() -> None:
     with ExitStack() as stack:
         directory = Path(stack.enter_context(TemporaryDirectory()))
         cluster = stack.enter_context(dev_cluster(arguments.tenure, reserve_ports(stack), directory))
-        any_key = cluster.start_gateway(stack)
+        any_key = cluster.start_forwarder(stack)
         drivers = [through_driver(stack, *program, cluster.seed, any_key) for program in PROGRAMS]
 
         def run_round(name: str) -> None:

@@ -108,7 +108,7 @@ def main() -> None:
         directory = Path(stack.enter_context(TemporaryDirectory()))
         cluster = stack.enter_context(dev_cluster(arguments.tenure, reserve_ports(stack), directory))
         gateway = stack.enter_context(ExitStack())
-        addresses = {"cluster": cluster.seed, "single": cluster.start_gateway(gateway)}
+        addresses = {"cluster": cluster.seed, "single": cluster.start_forwarder(gateway)}
         watchers = {
             (library, mode): through_driver(stack, *DRIVERS[library], mode, address)
             for library, (mode, address) in itertools.product(DRIVERS, addresses.items())
@@ -123,7 +123,7 @@ def main() -> None:
         def restart() -> None:
             gateway.close()
             cluster.order("restart 1", "restarted")
-            cluster.start_gateway(gateway)
+            cluster.start_forwarder(gateway)
             wait_until("the restarted node has slots", lambda: cluster.has_slots(1))
 
         def join() -> None:

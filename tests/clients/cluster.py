@@ -10,11 +10,12 @@ from pathlib import Path
 
 COMPUTE_NODES = 4
 PATIENCE_SECONDS = 60
-# After the first nodes come one that joins, and a gateway with two ports.
-GATEWAY = COMPUTE_NODES + 1
-ANY_KEY = GATEWAY + 1
-# The gateway has two threads, and the second takes the port after its any-key port.
-PORTS = ANY_KEY + 2
+# After the first nodes come one that joins, and a forwarder with two ports.
+FORWARDER = COMPUTE_NODES + 1
+ANY_KEY = FORWARDER + 1
+# The forwarder has two threads, and the second takes the port after its any-key port.
+GATEWAY = ANY_KEY + 2
+PORTS = GATEWAY + 1
 
 
 def wait_until(what: str, condition: Callable[[], bool]) -> None:
@@ -39,6 +40,7 @@ class Cluster:
         self.directory = directory
         self.port = port
         self.seed = f"127.0.0.1:{port}"
+        self.gateway = f"127.0.0.1:{port + GATEWAY}"
         self.await_line("The cluster is ready")
 
     def await_line(self, text: str) -> None:
@@ -59,13 +61,13 @@ class Cluster:
     def has_slots(self, node: int) -> bool:
         return any(owner[1] == self.port + node for _, _, owner, *_ in json.loads(self.slot_map()))
 
-    def start_gateway(self, stack: ExitStack) -> str:
+    def start_forwarder(self, stack: ExitStack) -> str:
         """Returns the any-key address of a node that lasts as long as `stack`."""
-        own, any_key = (f"127.0.0.1:{self.port + node}" for node in (GATEWAY, ANY_KEY))
+        own, any_key = (f"127.0.0.1:{self.port + node}" for node in (FORWARDER, ANY_KEY))
         pool = (self.directory / "pool").read_text().strip()
         flags = ["--pool", pool, "--listen", own, "--any-key-listen", any_key, "--threads", "2", "--log", "warn"]
         stack.callback(stack.enter_context(subprocess.Popen([self.tenure, "compute", *flags])).kill)
-        wait_until("the gateway has slots", lambda: self.listens(ANY_KEY) and self.has_slots(GATEWAY))
+        wait_until("the forwarder has slots", lambda: self.listens(ANY_KEY) and self.has_slots(FORWARDER))
         return any_key
 
     def listens(self, node: int) -> bool:
@@ -89,6 +91,7 @@ def reserve_ports(stack: ExitStack) -> int:
 @contextmanager
 def dev_cluster(tenure: str, port: int, directory: Path) -> Iterator[Cluster]:
     flags = ["--compute", str(COMPUTE_NODES), "--port", str(port), "--dir", str(directory), "--size", "256MiB"]
+    flags += ["--gateway-port", str(port + GATEWAY)]
     with subprocess.Popen([tenure, "dev", *flags], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
         try:
             yield Cluster(process, tenure, port, directory)

@@ -58,6 +58,8 @@ const SABOTAGES: &[&str] = &[
     "S21",
     "S21.refused",
     "S22",
+    "S23",
+    "S25",
     "S19.committed",
     "S19.graves",
     "S19.mark",

@@ -11,7 +11,7 @@ use slab::Slab;
 use tenure_host::{Instant, Signal, end_of_turn};
 use tenure_orders::link::WINDOW_BYTES;
 use tenure_orders::wire::Notice;
-use tenure_orders::{Answer, PartitionId, Work};
+use tenure_orders::{Answer, OPERATION_BYTES, PartitionId, Work};
 
 use self::numbers::Numbers;
 use self::questions::{Asked, Questions};
@@ -226,9 +226,15 @@ impl Channel {
         }
     }
 
-    /// Of each order that awaits its answer.
-    pub fn partitions(&self) -> Vec<PartitionId> {
-        self.pending.borrow().iter().map(|(_, it)| it.waiter.operations()[0].order.partition).collect()
+    /// Of each order that awaits its answer: its partition, and the bytes of its request.
+    pub fn awaited(&self) -> Vec<(PartitionId, usize)> {
+        let of = |operation: &Operation| {
+            (
+                operation.order.partition,
+                operation.charge.as_ref().map_or(0, |it| it.bytes().saturating_sub(OPERATION_BYTES)),
+            )
+        };
+        self.pending.borrow().iter().map(|(_, it)| of(&it.waiter.operations()[0])).collect()
     }
 
     /// The clients that have a write on it.

@@ -9,7 +9,7 @@ use tenure_host::{hooks, now, sleep};
 use tenure_orders::handshake::{self, Callee};
 use tenure_orders::link::SILENCE_PATIENCE;
 use tenure_orders::login::{self, Purpose};
-use tenure_orders::{Answer, Answered, Failure, NodeId};
+use tenure_orders::{Answer, Answered, Failure, NodeId, Route};
 
 use super::{cut_off, receiving, sending};
 use crate::channel::Channel;
@@ -19,6 +19,11 @@ use crate::state::Front;
 
 /// An owner that owes answers is given up after this long without one, once the routes say that it is dead.
 const SILENCE_CHECK: Duration = Duration::from_millis(50);
+/// No heir acts on a shorter silence, so a partition that has gone sooner was handed over.
+const HEIRS_WAIT: Duration = Duration::from_millis(150);
+/// An owner that runs says so twice a second, unless more than a few bytes are still on their way to it.
+const STALL: Duration = Duration::from_millis(1200);
+const FEW_BYTES: usize = 256 << 10;
 const REDIAL_AFTER_BREAK: Duration = Duration::from_millis(20);
 const REDIAL_AFTER_WRONG_NODE: Duration = Duration::from_millis(500);
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(2);
@@ -90,12 +95,24 @@ async fn notice_silence(front: &Front, channel: &Channel, node: NodeId) -> Resul
         // Counted in checks, so that this front's own pause is not held against the other node.
         let is_silent = has_not_answered && channel.heard_at.get() < began;
         silence = if is_silent { silence + SILENCE_CHECK } else { Duration::ZERO };
-        if is_silent && front.config.is_gateway() {
-            channel.partitions().into_iter().for_each(|partition| front.backend.doubt(partition));
+        if is_silent && front.config.is_gateway() && has_a_better_way(front, channel, node, silence) {
+            return Err(Failure::Silent);
         }
         let is_alive = front.placement.routes().is_alive(node);
         if channel.given_up.get() || silence >= SILENCE_PATIENCE || has_not_answered && !is_alive {
             return Err(Failure::Silent);
         }
     }
+}
+
+/// A gateway can send anything again with no error (S21, S25), so it gives a silent channel up sooner than a node does.
+/// It learns of heirs only by asking.
+fn has_a_better_way(front: &Front, channel: &Channel, node: NodeId, silence: Duration) -> bool {
+    let (awaited, routes) = (channel.awaited(), front.routes());
+    awaited.iter().for_each(|&(partition, _)| front.backend.doubt(partition));
+    let is_elsewhere =
+        |route: Route<'_>| route.owner.id != node && route.target.is_none_or(|it| it.id != node);
+    silence >= HEIRS_WAIT
+        && awaited.iter().any(|&(partition, _)| routes.route(partition).is_some_and(is_elsewhere))
+        || silence >= STALL && awaited.iter().map(|(_, bytes)| bytes).sum::<usize>() <= FEW_BYTES
 }

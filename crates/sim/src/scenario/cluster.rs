@@ -50,6 +50,7 @@ pub struct Cluster {
     pub workload: Rc<Workload>,
     memory: RefCell<Vec<Rc<MemoryNode>>>,
     compute: RefCell<Vec<Rc<ComputeNode>>>,
+    gateways: RefCell<Vec<Rc<Process>>>,
     /// Dead compute nodes that will be replaced: when, and on which machine if the same.
     replacements: RefCell<Vec<(Duration, Option<MachineId>)>>,
     /// A node that clients do not ask for the slot map.
@@ -93,6 +94,7 @@ impl Cluster {
             workload,
             memory: RefCell::default(),
             compute: RefCell::default(),
+            gateways: RefCell::default(),
             replacements: RefCell::default(),
             unlisted: Cell::new(None),
             slowest_recovery: Cell::default(),
@@ -259,6 +261,47 @@ impl Cluster {
         Some(handle)
     }
 
+    /// It begins with the compute nodes that run now.
+    pub fn start_gateway(&self, machine: MachineId) -> Rc<Process> {
+        let (process, world) = (self.new_process("gateway", machine), self.world.clone());
+        let listen = vec![format!("{}{}", machine.ip(), Client::GATEWAY_PORT)];
+        let config = tenure_gateway::Config::new(listen, self.workload.addresses.borrow().clone());
+        let own = process.clone();
+        process.spawn_thread(&self.world, async move {
+            if let Err(error) = tenure_gateway::run(config, std::future::pending()).await
+                && own.is_alive()
+            {
+                world.fail(format_args!("a gateway stopped: {error}"));
+            }
+        });
+        process
+    }
+
+    /// And harms one, about once a second.
+    fn supervise_gateways(&self) {
+        let (world, dice, gateways) = (&self.world, &self.world.dice, &mut *self.gateways.borrow_mut());
+        while gateways.len() < self.setup.gateways {
+            let machine = self.new_machine();
+            self.workload.gateways.borrow_mut().push(format!("{}{}", machine.ip(), Client::GATEWAY_PORT));
+            gateways.push(self.start_gateway(machine));
+        }
+        for gateway in gateways {
+            if !gateway.is_alive() {
+                *gateway = self.start_gateway(gateway.machine);
+            } else if !world.is_calm() && dice.one_in(200) {
+                let (span, node) = (dice.millis(50..=1500), dice.pick(&self.compute_nodes()).process.machine);
+                match dice.below(6) {
+                    0 => gateway.kill(world, Death::Kill),
+                    1 => gateway.freeze(world, span),
+                    2 => gateway.stop_clock(world, span),
+                    3 => world.network.stall_connections(world, gateway.machine, node, span),
+                    4 => world.network.stall_connections(world, node, gateway.machine, span),
+                    _ => world.network.reset_connections(world, gateway.machine, 2, Duration::ZERO),
+                }
+            }
+        }
+    }
+
     pub async fn supervise_forever(self: Rc<Self>) {
         loop {
             self.supervise();
@@ -301,6 +344,7 @@ impl Cluster {
         let live: Vec<String> = self.compute_nodes().iter().filter(is_listed).map(address).collect();
         if !live.is_empty() {
             self.workload.addresses.replace(live);
+            self.supervise_gateways();
         }
     }
 }

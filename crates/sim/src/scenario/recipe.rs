@@ -23,6 +23,8 @@ pub enum Recipe {
     CrashLoop,
     /// Joins and leaves, between clocks that disagree
     Moves,
+    /// All clients go through gateways, which fail too, and one key is hot
+    Gateways,
     /// Owners lose the pool and keep their clients
     Isolation,
     /// Owners are paused with their clocks stopped, and keep their clients
@@ -144,6 +146,11 @@ impl Recipe {
             Recipe::Moves => {
                 press(&[Join, Leave, Leave, DelayRootSwap, JumpWallClock, PauseAtStep], 300, &[]);
                 (setup.wall_skew_ms, setup.stubborn_odds) = (2000, 2);
+            }
+            Recipe::Gateways => {
+                let faults = [Join, Leave, ResetConnections, CutFromPool, DieAtStep, PauseAtStep, LoseReply];
+                press(&faults, 400, &[RELAYS, SHARED_READS]);
+                (setup.gateways, setup.any_key_odds, setup.hot_percent) = (2, 1, 50);
             }
             Recipe::Isolation => {
                 press(&[CutFromPool], 1200, &[]);
@@ -305,6 +312,7 @@ impl Recipe {
             "S17" | "S17.count" | "S17.listed" => Recipe::Drill(Drill::SharedNames),
             "S18" | "S18.floor" | "S18.loose" | "S18.undone" => Recipe::Drill(Drill::Repeats),
             "S20" | "S22" => Recipe::Drill(Drill::GivenUpWrites),
+            "S23" | "S25" => Recipe::Drill(Drill::BehindAGateway),
             "S21" | "S21.refused" => Recipe::Drill(Drill::LostAnswers),
             _ if rule.starts_with("S19") => Recipe::Drill(Drill::Pages),
             "T10" => Recipe::Drill(Drill::ScatteredShrinking),

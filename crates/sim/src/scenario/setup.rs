@@ -69,6 +69,7 @@ pub struct Setup {
     pub restraint_ms: RangeInclusive<u64>,
     pub stubborn_odds: usize,
     pub any_key_odds: usize,
+    pub gateways: usize,
     /// Between a client's requests.
     pub pause_ms: RangeInclusive<u64>,
     /// Each client has one of these.
@@ -124,6 +125,7 @@ impl Setup {
             restraint_ms: 100..=2000,
             stubborn_odds: 3,
             any_key_odds: 6,
+            gateways: 0,
             pause_ms: 4..=40,
             reads_percents: &[20, 50, 50, 95],
             weather: Weather {

@@ -78,6 +78,7 @@ pub struct Client {
 
 impl Client {
     pub const PORT: &str = ":7000";
+    pub const GATEWAY_PORT: &str = ":6379";
     pub const ANY_KEY_PORT: &str = ":7001";
 
     pub fn new(workload: Rc<Workload>, habits: Habits) -> Client {
@@ -164,7 +165,10 @@ impl Client {
         let slot = key_slot(&self.workload.groups[group].key(0));
         if !self.map.iter().any(|(slots, _)| slots.contains(&slot)) {
             let port = if self.habits.any_key { Client::ANY_KEY_PORT } else { Client::PORT };
-            let gateway = self.habits.gateway.clone();
+            let gateways = Some(self.workload.gateways.borrow().clone())
+                .filter(|all| self.habits.any_key && !all.is_empty());
+            let gateway =
+                self.habits.gateway.clone().or(gateways.map(|all| self.workload.world.dice.pick(&all)));
             let address = gateway.unwrap_or_else(|| self.any_address().replace(Client::PORT, port));
             self.map.push((0..=u16::MAX, address));
         }
@@ -248,7 +252,10 @@ impl Client {
             }
             answers.extend(reply);
         }
-        if let Some(open) = self.connections.get_mut(address) {
+        // A gateway serves what is sent after its refusal has come.
+        if let Some(open) =
+            self.connections.get_mut(address).filter(|_| !address.ends_with(Client::GATEWAY_PORT))
+        {
             open.refused_keys = refused_keys;
         }
         if refused || error.is_some() {

@@ -28,6 +28,8 @@ pub struct Workload {
     pub groups: Vec<Group>,
     /// The ports of compute nodes that have been started lately. Some may be dead.
     pub addresses: RefCell<Vec<String>>,
+    /// If there are any, they take the place of the any-key ports.
+    pub gateways: RefCell<Vec<String>>,
     /// Whether stored data has been destroyed, so that errors which say so are right.
     pub damaged: Cell<bool>,
     pub journals: Journals,
@@ -46,6 +48,7 @@ impl Workload {
             histories: RefCell::new(vec![Vec::new(); groups.len()]),
             groups,
             addresses: RefCell::default(),
+            gateways: RefCell::default(),
             damaged: Cell::new(false),
             journals: Journals::new(copies),
             seen_once: RefCell::default(),

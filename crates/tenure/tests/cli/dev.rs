@@ -16,7 +16,11 @@ fn first_port() -> (SocketAddr, Vec<Port>) {
 }
 
 fn line(seed: SocketAddr, directory: &Path) -> String {
-    format!("dev --compute 2 --size 64MiB --port {} --dir {}", seed.port(), directory.display())
+    format!(
+        "dev --compute 2 --size 64MiB --port {} --gateway-port 0 --dir {}",
+        seed.port(),
+        directory.display()
+    )
 }
 
 fn start(seed: SocketAddr, directory: &Path, input: Stdio) -> Tenure {

@@ -16,14 +16,14 @@ const TIME_OUT: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_secs(8);
 
 /// The pool has one partition, which the first of two processes to start has taken.
-struct Script {
+pub struct Script {
     cluster: Rc<Cluster>,
-    owner: Rc<Process>,
+    pub owner: Rc<Process>,
     front: Rc<Process>,
 }
 
 impl Script {
-    async fn start(cluster: &Rc<Cluster>) -> Result<Script, String> {
+    pub async fn start(cluster: &Rc<Cluster>) -> Result<Script, String> {
         let start = || {
             cluster.start_compute_node(None);
             cluster.compute_nodes().last().expect("it has just started").process.clone()
@@ -36,11 +36,11 @@ impl Script {
         Ok(script)
     }
 
-    fn client(&self, patience: Duration) -> Client {
+    pub fn client(&self, patience: Duration) -> Client {
         Client::new(self.cluster.workload.clone(), Habits { patience, ..Habits::default() })
     }
 
-    async fn insist(&self, process: &Process, command: &str) -> Result<Value, String> {
+    pub async fn insist(&self, process: &Process, command: &str) -> Result<Value, String> {
         let end = self.cluster.world.now() + PATIENCE;
         while self.cluster.world.now() < end {
             match send(&mut self.client(PATIENCE), process, &[command]).await.pop() {

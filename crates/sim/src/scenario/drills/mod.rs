@@ -4,6 +4,7 @@
 mod actor;
 mod clocks;
 mod forwarding;
+mod gateway;
 mod hidden;
 mod levels;
 mod losses;
@@ -154,6 +155,8 @@ pub enum Drill {
     GivenUpWrites,
     /// A drill: the answers to forwarded writes are lost
     LostAnswers,
+    /// A drill: a gateway's client times out and resends, and then the answers to its reads and writes are lost
+    BehindAGateway,
     /// A drill: values with pages are changed, read, moved and replaced, while owners change
     Pages,
     /// A drill: a collection fills the pool and shrinks again, while its owners die in mid-merge
@@ -175,7 +178,7 @@ impl Drill {
         use Drill::*;
         match self {
             LateTakeover | LateConfirmation | TalkativeGiver | DeposedWriter | RottenRecords => None,
-            WrongClock | StoppedClock | GivenUpWrites | LostAnswers => None,
+            WrongClock | StoppedClock | GivenUpWrites | LostAnswers | BehindAGateway => None,
             ForgottenHeir | ForgottenRoot | TwoMajorities | RestartThenLoss | ShortCopy | OldCopyAlone => {
                 Some(2)
             }
@@ -306,6 +309,7 @@ impl Drill {
             Drill::SharedNames => hidden::share_names(cluster).await,
             Drill::Repeats => repeats::send_again(cluster).await,
             Drill::GivenUpWrites => forwarding::give_up_and_write_again(cluster).await,
+            Drill::BehindAGateway => gateway::keep_order(cluster).await,
             Drill::LostAnswers => forwarding::count_through_lost_answers(cluster).await,
             Drill::Merges => merges::merge_through_crashes(cluster).await,
             Drill::Pages => pages::keep_pages_with_their_heads(cluster).await,

@@ -29,7 +29,7 @@ pub struct Args {
     /// The first compute node's port. The others follow it
     #[arg(long, default_value_t = 7000, value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
-    /// The gateway's port [default: the one before --port if that is free, or else any]
+    /// The gateway's port, or 0 for any [default: the one before --port if that is free, or else any]
     #[arg(long, value_name = "PORT")]
     gateway_port: Option<u16>,
     /// Holds the data and the logs, from one run to the next

@@ -1,0 +1,82 @@
+//! A drill of S23 and S25. A scripted client uses one key through a gateway.
+
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use futures_util::future::join;
+use tenure_host::{Stream, sleep};
+use tenure_resp::Value;
+
+use super::forwarding::Script;
+use crate::scenario::cluster::Cluster;
+use crate::workload::Client;
+use crate::world::{Death, Process, World};
+
+const ROUNDS: i64 = 4;
+const TIME_OUT: Duration = Duration::from_millis(200);
+const PATIENCE: Duration = Duration::from_secs(8);
+
+pub async fn keep_order(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let (script, world) = (Script::start(cluster).await?, &cluster.world);
+    let gateway = cluster.start_gateway(cluster.new_machine());
+    let mut client = script.client(PATIENCE);
+    while !matches!(send(&mut client, &gateway, &["GET key"]).await[..], [Value::Bulk(_)]) {
+        sleep(TIME_OUT).await;
+    }
+    for _ in 0..ROUNDS {
+        time_out_and_resend(world, &gateway)
+            .await
+            .map_err(|error| format!("a connection failed: {error}"))?;
+        let value = script.insist(&script.owner, "GET key").await?;
+        if value.as_text() != Some("0") {
+            return Err(format!("a write that its client had given up on changed the key to {value:?}"));
+        }
+    }
+    for round in 0..ROUNDS {
+        world.network.stall_connections(world, script.owner.machine, gateway.machine, TIME_OUT);
+        let lose_answers = async {
+            sleep(world.dice.millis(0..=100)).await;
+            match round + 1 {
+                ROUNDS => script.owner.kill(world, Death::Kill),
+                _ => world.network.reset_connections(world, script.owner.machine, 1, Duration::ZERO),
+            }
+        };
+        let commands = ["GET key", "INCR key"].repeat(4);
+        let (replies, ()) = join(send(&mut client, &gateway, &commands), lose_answers).await;
+        let pair = |count: i64| [Value::Bulk(count.to_string().into()), Value::Integer(count + 1)];
+        if !replies.iter().cloned().eq((4 * round..4 * round + 4).flat_map(pair)) {
+            return Err(format!("from {}, reads and increments got {replies:?}", 4 * round));
+        }
+        sleep(TIME_OUT).await;
+    }
+    Ok(())
+}
+
+fn address_of(gateway: &Process) -> String {
+    format!("{}{}", gateway.machine.ip(), Client::GATEWAY_PORT)
+}
+
+async fn send(client: &mut Client, gateway: &Process, commands: &[&str]) -> Vec<Value> {
+    let requests = commands.iter().map(|command| command.split(' ').map(Vec::from).collect());
+    client.exchange(&address_of(gateway), requests.collect()).await
+}
+
+/// No clock tells the gateway that it has stood still. It wakes to find the later connection ready first.
+async fn time_out_and_resend(world: &World, gateway: &Process) -> io::Result<()> {
+    let (first, later) = (Stream::connect(&address_of(gateway))?, Stream::connect(&address_of(gateway))?);
+    for stream in [&later, &first] {
+        stream.write_all(b"PING\r\n").await?;
+        stream.read(&mut BytesMut::with_capacity(64)).await?;
+    }
+    gateway.stop_clock(world, 4 * TIME_OUT);
+    later.write_all(b"PING\r\n").await?;
+    sleep(TIME_OUT).await;
+    first.write_all(b"SET key old\r\n").await?;
+    sleep(TIME_OUT).await;
+    drop(first);
+    later.write_all(b"SET key old\r\nSET key 0\r\n").await?;
+    sleep(6 * TIME_OUT).await;
+    Ok(())
+}
