@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from harness.checks import judge, now, wait_for
-from harness.network import text
+from harness.network import free_address, text
 
 
 @contextlib.contextmanager
@@ -22,9 +22,17 @@ def audited(lab, nodes, seconds, *flags):
     judge(audit.returncode == 0, said.strip().rpartition("\n")[2])
 
 
+def start_gateway(cluster):
+    seeds = ",".join(text(node.address) for node in cluster.compute)
+    gateway = cluster.node(["gateway", "--cluster", seeds], free_address())
+    gateway.start()
+    wait_for(lambda: cluster.ask(gateway, "GET", "key") is None, "the gateway serves")
+    return gateway
+
+
 def disturb(cluster, node, rng):
     """Kills, pauses or drains a node, and returns once it runs again and another of its kind may fail."""
-    kind, seconds = rng.choice(["kill", "pause", "leave"]), rng.choice([0, 0.05, 0.2, 0.6, 1.5, 3])
+    kind, seconds = rng.choice(["kill", "pause"] * 4 + ["leave"]), rng.choice([0, 0.05, 0.2, 0.6, 1.5, 3])
     print(f"{time.time():.2f} {kind} {node.log.stem} for {seconds} s", flush=True)
     {"kill": node.kill, "pause": node.freeze, "leave": node.drain}[kind]()
     time.sleep(seconds)

@@ -1,0 +1,76 @@
+"""Pipelines on shared counters through two gateways and random faults, beside the audit: BINARY [SECONDS] [FAULTS_AT_ONCE].
+
+Each increment must run once, a connection must never see a counter fall, and no request may fail while one node does.
+"""
+
+import collections
+import random
+import sys
+import time
+
+from harness.audit import audited, disturb, start_gateway
+from harness.checks import Crew, judge
+from harness.fleet import Fleet
+from harness.network import text
+from harness.protocol import Connection, Error, in_doubt
+from harness.script import main
+
+TAGS = 12
+
+
+def request(rng):
+    """Its lines, and the key of each number in its last reply, with whether that was incremented."""
+    tag = rng.randrange(TAGS)
+    a, b = rng.sample([f"{{{tag}}}{name}" for name in "xyz"], 2)
+    script = "return {redis.call('incr', KEYS[1]), redis.call('get', KEYS[2])}"
+    return rng.choice(
+        [
+            *[([("GET", a)], [(a, False)])] * 4,
+            *[([("INCR", a)], [(a, True)])] * 2,
+            *[([("MGET", a, b)], [(a, False), (b, False)])] * 2,
+            ([("MULTI",), ("INCR", a), ("GET", b), ("EXEC",)], [(a, True), (b, False)]),
+            ([("EVAL", script, 2, a, b)], [(a, True), (b, False)]),
+        ]
+    )
+
+
+def case(lab, _):
+    seconds, at_once = map(int, [*sys.argv[2:], *["40", "1"][len(sys.argv) - 2 :]])
+    fleet, rng, counts = Fleet(lab, compute=4, mib=256, partitions=16), random.Random(), collections.Counter()
+    gateways = [start_gateway(fleet) for _ in range(2)]
+    results, doubted, wrong = collections.defaultdict(list), [], []
+
+    def send(connection, seen):
+        requests = [request(rng) for _ in range(rng.choice([3, 20, 60, 300]))]
+        connection.send(line for lines, _ in requests for line in lines)
+        for lines, keys in requests:
+            reply = [connection.read() for _ in lines][-1]
+            if isinstance(reply, Error):
+                doubted.extend(key for key, is_write in keys if is_write and in_doubt(reply))
+                counts[f"{lines[0][0]}: {reply[:90]}"] += 1
+                continue
+            counts["answered"] += 1
+            for (key, is_write), value in zip(keys, reply if isinstance(reply, list) else [reply], strict=True):
+                if (value := int(value or 0)) < seen[key][0] + is_write:
+                    wrong.append(f"{time.time():.2f} {key}: {seen[key]}, and then {value, lines}")
+                seen[key] = value, lines
+                results[key] += [value] * is_write
+
+    ports = ",".join(text(gateway.address) for gateway in gateways * 2)
+    with audited(lab, fleet.compute, seconds, "--any-key", ports, "--pause", "10ms") as has_time, Crew() as crew:
+        for gateway in gateways * 3:
+            connection, seen = Connection(gateway.address, 20), collections.defaultdict(lambda: (0, None))
+            crew.repeat(lambda connection=connection, seen=seen: send(connection, seen))
+        while has_time() and not crew.errors:
+            with Crew() as faults:
+                for node in rng.sample([*fleet.compute, rng.choice(fleet.memory)], at_once):
+                    faults.repeat(lambda node=node: disturb(fleet, node, rng))
+                    time.sleep(rng.uniform(0.02, 0.25))
+    for key, values in results.items():
+        last = int(fleet.ask(gateways[0], "GET", key))
+        if len(set(values)) < len(values) or not len(values) <= last <= len(values) + doubted.count(key):
+            wrong.append(f"{key} is {last} after {len(values)} increments, with {len(set(values))} different replies")
+    return judge(not wrong and (at_once > 1 or len(counts) == 1), f"{dict(counts)}; {len(wrong)} wrong: {wrong[:5]}")
+
+
+main(case)
