@@ -43,6 +43,7 @@ ROWS = {
     "saturated-pooled": Row("Saturated, pooled", "steady --duration 10s --closed 2k --pooled", False),
     "steady": Row("Steady within the limits, multiplexed", "steady --duration 15s", True),
     "steady-pooled": Row("Steady within the limits, pooled", "steady --duration 15s --pooled", True),
+    "drivers": Row("Drivers, saturated", "drivers --duration 10s --warmup 5s --events '' --closed 4k", False),
     "evening": Row("Evening's peak, multiplexed", "evening", True),
     "evening-pooled": Row("Evening's peak, pooled", "evening --pooled", True),
 }

@@ -20,6 +20,8 @@ pub enum Workload {
     HotKey,
     /// Few keys and a small pool, under random faults of every kind
     Chaos,
+    /// 400,000 drivers in geo sets move every 4 s, riders search, the fleet doubles, a node is killed and one freezes
+    Drivers,
     /// Only write the keys, for later runs with --skip-load
     Load,
 }
@@ -102,7 +104,7 @@ pub struct ScheduleArgs {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Traffic")]
 pub struct TrafficArgs {
-    /// How many keys there are
+    /// How many keys there are, or drivers
     #[arg(long, value_parser = count)]
     pub keys: Option<u64>,
     /// From 24 bytes to 64MiB
@@ -111,7 +113,7 @@ pub struct TrafficArgs {
     /// The Zipf exponent; 0 is uniform
     #[arg(long)]
     pub skew: Option<f64>,
-    /// The share of requests that are SETs
+    /// The share of requests that are SETs, or moves
     #[arg(long, value_parser = share, value_name = "SHARE")]
     pub writes: Option<f64>,
     /// The share of requests that are DELs
@@ -209,9 +211,9 @@ pub struct FleetArgs {
     /// The pool's size over the data's, for each copy; a memory node has at least 16MiB
     #[arg(long, default_value = "1.5", value_name = "RATIO")]
     pub pool_ratio: f64,
-    /// The largest fleet's caches together, as a share of the data
-    #[arg(long, value_parser = share, default_value = "1%", value_name = "SHARE")]
-    pub cache_share: f64,
+    /// The largest fleet's caches together, as a share of the data [default: 1%; for drivers, enough for all]
+    #[arg(long, value_parser = share, value_name = "SHARE")]
+    pub cache_share: Option<f64>,
     /// Each node's cache instead
     #[arg(long, value_parser = size, value_name = "SIZE")]
     pub cache: Option<u64>,
@@ -243,7 +245,7 @@ pub struct FleetArgs {
 
 #[derive(clap::Args)]
 #[command(
-    next_help_heading = "A cluster that is already running (its keys key:*, {hot}* and {DIGITS}* are overwritten)"
+    next_help_heading = "A cluster that is already running (its keys key:*, {hot}*, {zone*}* and {DIGITS}* are overwritten)"
 )]
 #[group(multiple = true, requires = "address")]
 pub struct GivenArgs {

@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 
+use crate::load::{NEAREST, Place};
+
 /// Microseconds on a run's [`Clock`].
 pub type Micros = u64;
 
@@ -93,11 +95,13 @@ pub enum Kind {
     Load,
     /// An extra read sent to any node, as a client with an old map would. Checked, but never timed or retried.
     StrayRead,
+    /// For the nearest drivers in the zone of its key.
+    Search,
 }
 
 impl Kind {
     pub fn is_read(self) -> bool {
-        matches!(self, Self::Read | Self::StrayRead)
+        matches!(self, Self::Read | Self::StrayRead | Self::Search)
     }
 }
 
@@ -139,21 +143,43 @@ pub fn record_time(time: Micros) -> u32 {
     time.min(u32::MAX.into()) as u32
 }
 
-/// One thread's records, in chunks so that growing never copies them.
-#[derive(Default)]
-pub struct History {
-    chunks: Vec<Vec<Record>>,
-    spare_chunks: Vec<Vec<Record>>,
+/// What a search found, nearest first. It has a [`Record`] too.
+#[derive(Clone, Copy)]
+pub struct Search {
+    pub key: u32,
+    pub sent: u32,
+    pub ended: u32,
+    pub centre: Place,
+    pub count: u8,
+    pub drivers: [(u32, Place); NEAREST],
 }
 
-impl History {
-    const CHUNK_RECORDS: usize = 1 << 17;
+impl Search {
+    pub fn found(&self) -> &[(u32, Place)] {
+        &self.drivers[..self.count.into()]
+    }
+}
+
+/// One thread's records, in chunks so that growing never copies them.
+pub struct History<T = Record> {
+    chunks: Vec<Vec<T>>,
+    spare_chunks: Vec<Vec<T>>,
+}
+
+impl<T> Default for History<T> {
+    fn default() -> Self {
+        Self { chunks: Vec::new(), spare_chunks: Vec::new() }
+    }
+}
+
+impl<T: Copy + Send> History<T> {
+    const CHUNK_RECORDS: usize = (4 << 20) / size_of::<T>();
 
     /// Touches the memory now. In a virtual machine the first touch of a huge page can take milliseconds,
     /// which would count against the servers.
     pub fn with_room_for(records: usize) -> Self {
         let touched = |_| {
-            let mut chunk = Vec::<Record>::with_capacity(Self::CHUNK_RECORDS);
+            let mut chunk = Vec::<T>::with_capacity(Self::CHUNK_RECORDS);
             std::hint::black_box(chunk.spare_capacity_mut()).fill(MaybeUninit::zeroed());
             chunk
         };
@@ -161,7 +187,7 @@ impl History {
         Self { chunks: Vec::new(), spare_chunks }
     }
 
-    pub fn push(&mut self, record: Record) {
+    pub fn push(&mut self, record: T) {
         match self.chunks.last_mut() {
             Some(chunk) if chunk.len() < Self::CHUNK_RECORDS => chunk.push(record),
             _ => {
@@ -173,11 +199,11 @@ impl History {
         }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Record> {
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.chunks.iter().flatten()
     }
 
-    pub fn concatenate(histories: Vec<Self>) -> Vec<Record> {
+    pub fn concatenate(histories: Vec<Self>) -> Vec<T> {
         let chunks: Vec<_> = histories.into_iter().flat_map(|history| history.chunks).collect();
         let mut records = Vec::with_capacity(chunks.iter().map(Vec::len).sum());
         for chunk in chunks {

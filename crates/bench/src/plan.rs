@@ -17,6 +17,8 @@ use crate::scenario::{Action, Event, Preset};
 /// Leaves the history's 71 minutes room for reading back.
 const LONGEST_RUN: Micros = 3600 * SECOND;
 const KEY_NAME_BYTES: u64 = 14;
+/// On average.
+const DRIVERS_PER_ZONE: u32 = 2000;
 const SMALLEST_MEMORY_NODE: u64 = 16 << 20;
 const SMALLEST_CACHE: u64 = 64 << 10;
 /// To each node, from all threads together.
@@ -97,6 +99,8 @@ impl Plan {
         let overwrite = args
             .traffic
             .overwrite
+            // Giving a driver the same place again writes nothing.
+            .or((keys.zones > 0).then_some(0.0))
             .unwrap_or((pool_bytes as f64 * 4.0 / 3.0 / data_bytes as f64 - 1.0).max(1.0));
         ensure!((0.0..=1e7).contains(&overwrite), "--overwrite must be from 0 to 10,000,000");
 
@@ -132,6 +136,16 @@ impl Plan {
             generator_cpus,
             fleet,
         })
+    }
+
+    /// Of each second's p99.
+    pub fn read_limit(&self) -> Micros {
+        MILLISECOND * if self.workload == Workload::Drivers { 5 } else { 2 }
+    }
+
+    /// What its reads and its writes are called.
+    pub fn request_names(&self) -> [&'static str; 2] {
+        if self.workload == Workload::Drivers { ["find", "move"] } else { ["GET", "SET"] }
     }
 
     /// How many are measured.
@@ -209,7 +223,27 @@ fn keys(args: &Args, preset: &Preset, mix: &Mix) -> Result<Keys> {
     let ordinary = u32::try_from(args.traffic.keys.unwrap_or(preset.keys)).unwrap_or(u32::MAX);
     // Loading alone prepares the hot keys too, since a later run may want them.
     let hot = if mix.hot_rate > 0.0 || args.workload == Workload::Load { args.traffic.hot_keys } else { 0 };
-    let keys = Keys { ordinary, hot, group: args.traffic.mget, part };
+    let zones = if args.workload == Workload::Drivers { ordinary.div_ceil(DRIVERS_PER_ZONE) } else { 0 };
+    let keys = Keys { ordinary, hot, group: args.traffic.mget, part, zones };
+    if args.workload == Workload::Drivers {
+        let traffic = &args.traffic;
+        let unfit = [
+            ("--skew", traffic.skew.is_some()),
+            ("--deletes", traffic.deletes.is_some()),
+            ("--expiring", traffic.expiring.is_some()),
+            ("--absent", traffic.absent.is_some()),
+            ("--mget", traffic.mget != 1),
+            ("--drift", traffic.drift.is_some()),
+            ("--stray-reads", traffic.stray_reads.is_some()),
+            ("--hot-rate", traffic.hot_rate.is_some()),
+            ("--overwrite", traffic.overwrite.is_some()),
+            ("--skip-load", args.given.skip_load),
+            ("--part", args.given.part.is_some()),
+        ];
+        for (flag, is_given) in unfit {
+            ensure!(!is_given, "{flag} cannot be used with drivers");
+        }
+    }
     ensure!(
         (keys.fewest()..=Keys::MAX).contains(&ordinary),
         "--keys must be from {} to {}",
@@ -294,7 +328,8 @@ fn fleet(
     ensure!(nodes > 0, "the events leave no compute node to read the keys back from");
     let pool_bytes = (data_bytes as f64 * fleet.pool_ratio) as u64 * u64::from(fleet.copies);
     let memory_bytes = pool_bytes / u64::from(fleet.memory);
-    let cache_bytes = (data_bytes as f64 * fleet.cache_share) as u64 / most_nodes as u64;
+    let cache_bytes =
+        (data_bytes as f64 * fleet.cache_share.unwrap_or(preset.cache_share)) as u64 / most_nodes as u64;
     let partitions = fleet.partitions.or(preset.partitions);
     let partitions = partitions.into_iter().flat_map(|count| ["--partitions".to_owned(), count.to_string()]);
     Ok(FleetPlan {

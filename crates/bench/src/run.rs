@@ -14,7 +14,7 @@ use tenure_fleet::ClientOptions;
 use crate::args::{Args, Workload};
 use crate::check::{self, Rules};
 use crate::client::{self, Context, Incidents, Source, Topology, Tuning};
-use crate::history::{Clock, History, MILLISECOND, Micros, SECOND};
+use crate::history::{Clock, History, MILLISECOND, Micros, SECOND, Search};
 use crate::load::{KeySet, Load, ReadBack, Traffic, Values, scramble};
 use crate::plan::Plan;
 use crate::progress::{self, Progress, grouped};
@@ -91,11 +91,11 @@ impl Run<'_> {
         }
         let traffic = (0..plan.threads).map(|thread| {
             let seed = scramble(plan.seed) ^ (u64::from(plan.keys.part.index) << 32 | thread as u64);
-            Traffic::new(plan.keys, &plan.mix, &plan.pace, plan.threads, plan.end, seed)
+            Traffic::new(plan.keys, &plan.mix, &plan.pace, (thread, plan.threads), plan.end, seed)
         });
         let traffic = traffic.collect();
         let clock = self.start_clock()?;
-        let (mut histories, mut measurement) = self.measure(traffic, clock)?;
+        let (mut histories, searches, mut measurement) = self.measure(traffic, clock)?;
         let (read_back, keys_unread) = self.read_back(clock, &histories)?;
         histories.extend(read_back);
         measurement.keys_unread = keys_unread;
@@ -113,7 +113,10 @@ impl Run<'_> {
             shortest_life: life.saturating_sub(EXPIRY_TOLERANCE),
             longest_life: life + EXPIRY_TOLERANCE,
         };
-        (measurement.findings, measurement.evidence) = check::check(histories, &rules);
+        let (of_searches, reads) = check::check_searches(plan.keys, &histories, &searches, &rules);
+        histories.push(reads);
+        let (of_keys, evidence) = check::check(histories, &rules);
+        (measurement.findings, measurement.evidence) = (of_searches.merge(of_keys), evidence);
         Ok(Some(measurement))
     }
 
@@ -148,7 +151,11 @@ impl Run<'_> {
         Ok(clock)
     }
 
-    fn measure(&self, traffic: Vec<Traffic<'_>>, clock: Clock) -> Result<(Vec<History>, Measurement)> {
+    fn measure(
+        &self,
+        traffic: Vec<Traffic<'_>>,
+        clock: Clock,
+    ) -> Result<(Vec<History>, Vec<Search>, Measurement)> {
         let Self { plan, cluster, .. } = *self;
         let ended = AtomicU64::new(0);
         let context = self.context(plan.tuning, clock, &ended);
@@ -164,9 +171,14 @@ impl Run<'_> {
             )
         });
         let ((sources, incidents), occurrences) = (driven?, occurrences?);
-        let histories: Vec<_> = sources.into_iter().map(|traffic| traffic.history).collect();
+        let (histories, searches): (Vec<_>, Vec<_>) =
+            sources.into_iter().map(|traffic| (traffic.history, traffic.searches)).unzip();
         let timing = report::Timing::of(&histories, &occurrences, plan, context);
-        Ok((histories, Measurement::new(plan.clone(), timing, samples, incidents)))
+        Ok((
+            histories,
+            History::concatenate(searches),
+            Measurement::new(plan.clone(), timing, samples, incidents),
+        ))
     }
 
     /// Also returns how many keys could not be read.

@@ -65,6 +65,14 @@ fn a_hot_key_is_answered_rightly_through_its_owners_death() {
 }
 
 #[test]
+fn the_nearest_drivers_are_found_through_a_doubling_a_kill_and_a_freeze() {
+    let timeline = correct_run("drivers --duration 8s --rate 3k --keys 10k --compute 2 --partitions 16");
+    assert_eq!(timeline["totals"]["failed"], 0);
+    assert!(timeline["totals"]["get"]["count"].as_u64() > Some(2000));
+    assert_eq!(timeline["events"].as_array().unwrap().len(), 3);
+}
+
+#[test]
 fn chaos_is_answered_rightly() {
     let timeline = correct_run("chaos --duration 22s --rate 2k --overwrite 30");
     assert!(timeline["events"].as_array().unwrap().len() >= 9);

@@ -1,6 +1,7 @@
 //! Checks a run's history, key by key.
 
 mod register;
+mod searches;
 mod shared;
 #[cfg(test)]
 mod tests;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::{History, Kind, Micros, Outcome, Record, WriteId, seconds};
 use register::{Interval, NEVER, Register, Span, Violation};
+pub use searches::check_searches;
 pub use shared::{Evidence, check_across_parts};
 
 const EXAMPLES_KEPT: usize = 10;
@@ -94,7 +96,9 @@ impl KeyChecker {
     /// `records` are all of one key, sorted by write.
     fn check(&mut self, records: &[Record], rules: &Rules) {
         let key = records[0].key;
-        let count = |outcome| records.iter().filter(|record| record.outcome == outcome).count() as u64;
+        // A search counts once, and not for each driver that it found.
+        let requests = || records.iter().filter(|record| record.kind != Kind::Search || record.timed);
+        let count = |outcome| requests().filter(|record| record.outcome == outcome).count() as u64;
         self.findings.operations_checked += count(Outcome::Done) + count(Outcome::Absent);
         self.findings.unknown_writes += count(Outcome::Unknown);
         let shared = rules.shared_keys.iter().any(|keys| keys.contains(&key));

@@ -30,8 +30,10 @@ pub struct Connection {
     output_sent: usize,
     input: Vec<u8>,
     input_filled: usize,
-    /// `None` stands for a command that only prepares the connection.
+    /// `None` stands for a command that only prepares the connection, or a transaction.
     awaited: VecDeque<Option<Attempt>>,
+    /// The first error that such a command got since the last attempt's reply.
+    objection: Option<Vec<u8>>,
     /// Since when the node has owed a byte, if it owes any.
     heard: Micros,
 }
@@ -64,6 +66,7 @@ impl Connection {
             input: vec![0; FIRST_INPUT_BYTES],
             input_filled: 0,
             awaited: VecDeque::new(),
+            objection: None,
             heard: now,
         })
     }
@@ -155,9 +158,17 @@ impl Connection {
                 }
                 let (reply, rest) = parsed.map_err(|_| unexpected(unparsed))?;
                 match (self.awaited.pop_front(), reply) {
-                    (Some(Some(attempt)), _) => answer(attempt, reply, self.heard),
+                    (Some(Some(attempt)), _) => match (self.objection.take(), reply) {
+                        (Some(cause), Reply::Error(error)) if error.starts_with(b"EXECABORT") => {
+                            answer(attempt, Reply::Error(&cause), self.heard)
+                        }
+                        _ => answer(attempt, reply, self.heard),
+                    },
                     (Some(None), Reply::Error(error)) if requires_tls(error) => {
                         return Err(unexpected(unparsed));
+                    }
+                    (Some(None), Reply::Error(error)) => {
+                        _ = self.objection.get_or_insert_with(|| error.to_vec())
                     }
                     (Some(None), _) => {}
                     // This is how a server turns a new connection away.

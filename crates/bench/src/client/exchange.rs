@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use super::connection::Connection;
 use super::reply::{self, Reply};
-use super::{Attempt, Context, Incidents, NodeIndex, Request, Source};
+use super::{Attempt, Context, Incidents, NodeIndex, Request, Source, drivers};
 use crate::history::{Kind, MILLISECOND, Micros, Outcome, Record, WriteId, record_time};
 
 /// A request redirected more often than this is going round in circles, and pauses before each new try.
@@ -45,8 +45,17 @@ impl<'a, S: Source> Exchange<'a, S> {
         if request.asking {
             connection.prepare(&[b"ASKING"], now);
         }
+        let write = match request.kind {
+            Kind::Load => WriteId::LOADED,
+            Kind::Write | Kind::ExpiringWrite => {
+                self.last_write = self.last_write.next(now);
+                self.last_write
+            }
+            _ => WriteId::NONE,
+        };
         match request.kind {
-            Kind::Read | Kind::StrayRead | Kind::Delete => {
+            _ if keys.zones > 0 => drivers::send(keys, request, write, connection, now),
+            Kind::Read | Kind::StrayRead | Kind::Search | Kind::Delete => {
                 let asked = self.keys_of(&request);
                 let mut command = connection.attempt(request, WriteId::NONE, 1 + asked.len(), now);
                 command.argument(match (request.kind, asked.len()) {
@@ -57,8 +66,6 @@ impl<'a, S: Source> Exchange<'a, S> {
                 asked.for_each(|key| command.argument(keys.name(key).as_bytes()));
             }
             Kind::Write | Kind::ExpiringWrite | Kind::Load => {
-                self.last_write = self.last_write.next(now);
-                let write = if request.kind == Kind::Load { WriteId::LOADED } else { self.last_write };
                 let expires = request.kind == Kind::ExpiringWrite;
                 let mut command = connection.attempt(request, write, if expires { 5 } else { 3 }, now);
                 command.argument(b"SET");
@@ -78,6 +85,16 @@ impl<'a, S: Source> Exchange<'a, S> {
         match reply {
             Reply::Error(_) if request.kind == Kind::StrayRead => return,
             Reply::Error(text) => return self.refused(attempt, &String::from_utf8_lossy(text), node, now),
+            _ if request.kind == Kind::Search => {
+                let search = drivers::found(&self.context.keys, &attempt, reply, now);
+                search.inspect(|&search| self.source.observe_search(search));
+                self.source.observe(record(
+                    &attempt,
+                    search.map_or(Outcome::Garbled, |_| Outcome::Done),
+                    node,
+                    now,
+                ));
+            }
             Reply::Array(count, items) if count == keys.len() && count > 1 => {
                 for (key, item) in keys.zip(reply::items(items)) {
                     self.record_answer(&attempt, key, item, node, now);
@@ -127,6 +144,9 @@ impl<'a, S: Source> Exchange<'a, S> {
     fn record_answer(&mut self, attempt: &Attempt, key: u32, reply: Reply<'_>, node: NodeIndex, now: Micros) {
         let garbled = (Outcome::Garbled, attempt.write);
         let (outcome, write) = match (attempt.request.kind, reply) {
+            _ if self.context.keys.zones > 0 => {
+                drivers::identify(attempt, reply).map_or(garbled, |write| (Outcome::Done, write))
+            }
             (Kind::Read | Kind::StrayRead, Reply::Bulk(value)) => {
                 self.context.values.identify(key, value).map_or(garbled, |write| (Outcome::Done, write))
             }

@@ -4,6 +4,7 @@
 //! gives the bytes their meaning, and the [`Topology`] that all threads share says where slots live.
 
 mod connection;
+mod drivers;
 mod engine;
 mod exchange;
 mod reply;
@@ -16,7 +17,7 @@ pub use engine::run;
 use serde::{Deserialize, Serialize};
 pub use topology::{NodeIndex, SlotMap, Topology};
 
-use crate::history::{Clock, Kind, Micros, Record, WriteId};
+use crate::history::{Clock, Kind, Micros, Record, Search, WriteId};
 use crate::load::{Keys, Values};
 
 pub enum Next {
@@ -33,6 +34,7 @@ pub enum Next {
 pub trait Source {
     fn next(&mut self, now: Micros, outstanding: usize) -> Next;
     fn observe(&mut self, record: Record);
+    fn observe_search(&mut self, _: Search) {}
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -2,6 +2,9 @@
 
 use tenure_resp::Element;
 
+/// Of arrays in arrays.
+const MOST_LEVELS: u8 = 2;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reply<'a> {
     Status(&'a [u8]),
@@ -9,7 +12,7 @@ pub enum Reply<'a> {
     Integer(i64),
     Bulk(&'a [u8]),
     Nil,
-    /// The count and the bytes of its items, none of which is an array.
+    /// The count and the bytes of its items.
     Array(usize, &'a [u8]),
 }
 
@@ -21,25 +24,24 @@ pub enum Unparsed {
 
 /// Returns the first reply and the bytes after it.
 pub fn parse(bytes: &[u8]) -> Result<(Reply<'_>, &[u8]), Unparsed> {
+    parse_nested(bytes, MOST_LEVELS)
+}
+
+fn parse_nested(bytes: &[u8], levels: u8) -> Result<(Reply<'_>, &[u8]), Unparsed> {
     let (count, items) = match element(bytes)? {
-        (Element::Array(count), items) => (count, items),
+        (Element::Array(count), items) if levels > 0 => (count, items),
         (other, rest) => return Ok((item(other)?, rest)),
     };
-    let rest = (0..count).try_fold(items, |rest, _| Ok(parse_item(rest)?.1))?;
+    let rest = (0..count).try_fold(items, |rest, _| Ok(parse_nested(rest, levels - 1)?.1))?;
     Ok((Reply::Array(count, &items[..items.len() - rest.len()]), rest))
 }
 
 pub fn items(mut bytes: &[u8]) -> impl Iterator<Item = Reply<'_>> {
     std::iter::from_fn(move || {
         let item;
-        (item, bytes) = parse_item(bytes).ok()?;
+        (item, bytes) = parse(bytes).ok()?;
         Some(item)
     })
-}
-
-fn parse_item(bytes: &[u8]) -> Result<(Reply<'_>, &[u8]), Unparsed> {
-    let (element, rest) = element(bytes)?;
-    Ok((item(element)?, rest))
 }
 
 #[inline(always)]
@@ -74,7 +76,7 @@ mod tests {
 
     #[test]
     fn other_bytes_are_malformed() {
-        for bytes in ["?\r\n", "$2\r\nabcd", "$-2\r\n", ":x\r\n", "+OK\n", "*1\r\n*0\r\n"] {
+        for bytes in ["?\r\n", "$2\r\nabcd", "$-2\r\n", ":x\r\n", "+OK\n", "*1\r\n*1\r\n*0\r\n"] {
             assert_eq!(parse(bytes.as_bytes()), Err(Unparsed::Malformed), "{bytes:?}");
         }
     }

@@ -51,10 +51,13 @@ pub struct Keys {
     /// This many neighbours share a hash tag, and are read by one MGET.
     pub group: u32,
     pub part: Part,
+    /// Unless it is zero, the keys are drivers: members of this many pairs of sorted sets.
+    #[serde(default)]
+    pub zones: u32,
 }
 
 /// ```text
-/// key:0000000042    {0000000004}002    {hot}0000000000
+/// key:0000000042    {0000000004}002    {hot}0000000000    {zone0000003}
 /// ```
 pub struct Name {
     bytes: [u8; 15],
@@ -136,8 +139,18 @@ impl Keys {
         first..self.ordinary.min(first + self.group)
     }
 
+    /// The first zone is the largest, and the `n`th has about `1 / (2 sqrt n)` as many drivers.
+    pub fn zone_of(&self, driver: u32) -> u32 {
+        (u128::from(driver).pow(2) * u128::from(self.zones) / u128::from(self.ordinary).pow(2)) as u32
+    }
+
+    /// For a driver, the hash tag of its zone.
     pub fn name(&self, key: u32) -> Name {
-        if self.hot_keys().contains(&key) {
+        if self.zones > 0 {
+            let mut bytes = *b"{zone0000000}  ";
+            write_digits(&mut bytes[5..12], self.zone_of(key));
+            Name { bytes, length: 13, hashed: 1..12 }
+        } else if self.hot_keys().contains(&key) {
             let mut bytes = *b"{hot}0000000000";
             write_digits(&mut bytes[5..], key - self.ordinary);
             Name { bytes, length: 15, hashed: 1..4 }
@@ -172,7 +185,7 @@ mod tests {
     fn parts_cover_every_key_and_share_only_the_shared_ones() {
         let mut users = [0; 1002];
         for index in 0..3 {
-            let keys = Keys { ordinary: 1000, hot: 2, group: 1, part: Part { index, count: 3 } };
+            let keys = Keys { ordinary: 1000, hot: 2, group: 1, part: Part { index, count: 3 }, zones: 0 };
             let used: BTreeSet<_> = (0..keys.used_count()).map(|index| keys.used(index)).collect();
             let ranked: BTreeSet<_> =
                 (0..1000).map(|rank| keys.ranked(rank, 5)).chain(keys.hot_keys()).collect();
@@ -189,7 +202,7 @@ mod tests {
 
     #[test]
     fn a_group_shares_a_slot() {
-        let keys = Keys { ordinary: 25, hot: 1, group: 10, part: Part { index: 0, count: 1 } };
+        let keys = Keys { ordinary: 25, hot: 1, group: 10, part: Part { index: 0, count: 1 }, zones: 0 };
         assert_eq!(keys.read_with(22), 20..25);
         assert_eq!(keys.name(22).as_bytes(), b"{0000000002}002");
         assert_eq!(keys.name(22).slot(), keys.name(24).slot());

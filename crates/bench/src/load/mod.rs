@@ -1,11 +1,13 @@
 //! What the generator asks for: keys, values, and the streams of requests.
 
 mod keys;
+mod places;
 mod sweep;
 mod traffic;
 mod value;
 
 pub use keys::{Keys, Part};
+pub use places::{NEAREST, Place, RADIUS_METRES};
 pub use sweep::{KeySet, Load, ReadBack};
 pub use traffic::{Mix, Pace, Profile, Traffic};
 pub use value::Values;

@@ -1,5 +1,6 @@
 //! The measured stream of requests: when each is due, and what it asks.
 
+use std::iter::{Cycle, StepBy};
 use std::ops::Range;
 
 use rand::rngs::SmallRng;
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Keys, scramble};
 use crate::client::{Next, Source};
-use crate::history::{History, Kind, Micros, Record, SECOND};
+use crate::history::{History, Kind, Micros, Record, SECOND, Search};
 
 /// Shares are of all ordinary requests, unless said otherwise.
 #[derive(Clone, Serialize, Deserialize)]
@@ -80,11 +81,23 @@ pub struct Traffic<'a> {
     next_ordinary: f64,
     next_hot: f64,
     stray_owed: bool,
+    /// The ranks of the drivers that this thread moves, each in turn.
+    drivers: Cycle<StepBy<Range<u32>>>,
     pub history: History,
+    pub searches: History<Search>,
 }
 
 impl<'a> Traffic<'a> {
-    pub fn new(keys: Keys, mix: &'a Mix, pace: &'a Pace, threads: usize, end: Micros, seed: u64) -> Self {
+    pub fn new(
+        keys: Keys,
+        mix: &'a Mix,
+        pace: &'a Pace,
+        (thread, threads): (usize, usize),
+        end: Micros,
+        seed: u64,
+    ) -> Self {
+        let records = pace.expected_records(&keys, mix, end) / threads;
+        let searches = if keys.zones > 0 { (records as f64 * (1.0 - mix.writes)) as usize } else { 0 };
         let mut traffic = Self {
             keys,
             mix,
@@ -96,7 +109,9 @@ impl<'a> Traffic<'a> {
             next_ordinary: 0.0,
             next_hot: mix.hot_period.start as f64,
             stray_owed: false,
-            history: History::with_room_for(pace.expected_records(&keys, mix, end) / threads),
+            drivers: (thread as u32..keys.ordinary).step_by(threads).cycle(),
+            history: History::with_room_for(records),
+            searches: History::with_room_for(searches),
         };
         traffic.schedule_hot();
         traffic.schedule_ordinary();
@@ -128,7 +143,22 @@ impl<'a> Traffic<'a> {
         self.keys.ranked(rank, shifts << 32 | drifts)
     }
 
+    /// A zone has as many searches as it has drivers.
+    fn move_or_search(&mut self, due: Micros) -> Next {
+        match self.random.random_bool(self.mix.writes).then(|| self.drivers.next()).flatten() {
+            Some(rank) => Next::Request { kind: Kind::Write, key: self.keys.ranked(rank, 0), due },
+            None => Next::Request {
+                kind: Kind::Search,
+                key: self.random.random_range(0..self.keys.ordinary),
+                due,
+            },
+        }
+    }
+
     fn ordinary(&mut self, due: Micros) -> Next {
+        if self.keys.zones > 0 {
+            return self.move_or_search(due);
+        }
         let mut key = self.ordinary_key(due);
         // The check across generators knows only plain writes.
         let may_vanish = !self.keys.shared()[0].contains(&key);
@@ -182,6 +212,10 @@ impl Source for Traffic<'_> {
     fn observe(&mut self, record: Record) {
         self.history.push(record);
     }
+
+    fn observe_search(&mut self, search: Search) {
+        self.searches.push(search);
+    }
 }
 
 #[cfg(test)]
@@ -191,7 +225,7 @@ mod tests {
 
     #[test]
     fn an_open_loop_follows_its_profile_and_mix_however_late_it_is_asked() {
-        let keys = Keys { ordinary: 1000, hot: 1, group: 1, part: Part { index: 0, count: 1 } };
+        let keys = Keys { ordinary: 1000, hot: 1, group: 1, part: Part { index: 0, count: 1 }, zones: 0 };
         let mix = Mix {
             skew: 0.99,
             writes: 0.1,
@@ -206,7 +240,7 @@ mod tests {
             hot_period: SECOND..2 * SECOND,
         };
         let pace = Pace::Open { peak: 400_000.0, profile: Profile(vec![(SECOND, 0.25), (2 * SECOND, 1.0)]) };
-        let mut traffic = Traffic::new(keys, &mix, &pace, 2, 3 * SECOND, 1);
+        let mut traffic = Traffic::new(keys, &mix, &pace, (0, 2), 3 * SECOND, 1);
         let (mut per_second, mut writes, mut hot, mut hottest) = ([0; 3], 0, 0, 0);
         while let Next::Request { kind, key, due } = traffic.next(10 * SECOND, usize::MAX) {
             per_second[(due / SECOND) as usize] += u32::from(key < 1000);

@@ -5,7 +5,7 @@ use plotters::coord::Shift;
 use plotters::prelude::*;
 
 use super::summary::describe;
-use super::timeline::{BALANCE_LIMIT, READ_LIMIT, SecondFigures, Timeline, WRITE_LIMIT, Wait, pool_bytes};
+use super::timeline::{BALANCE_LIMIT, SecondFigures, Timeline, WRITE_LIMIT, Wait, pool_bytes};
 use crate::history::SECOND;
 use crate::progress::grouped;
 
@@ -44,12 +44,14 @@ fn panels(timeline: &Timeline<'_>) -> Vec<Panel> {
     // In milliseconds. A failed request is drawn at the top.
     let power = |wait: Wait| (wait.0.clamp(10, 10 * SECOND) as f64).log10() - 3.0;
     let latency = Panel {
-        title: "p99 in ms: GET blue, SET orange, limits dashed, excused waits pale",
+        title: "p99 in ms: reads blue, writes orange, limits dashed, excused waits pale",
         logarithmic: true,
         lines: vec![
             line(BLUE.mix(0.25), None, &|second| power(second.get.p99_ms)),
             line(ORANGE.mix(0.25), None, &|second| power(second.set.p99_ms)),
-            line(BLUE.into(), Some(power(Wait(READ_LIMIT))), &|second| power(second.excused_get_p99_ms)),
+            line(BLUE.into(), Some(power(Wait(timeline.plan.read_limit()))), &|second| {
+                power(second.excused_get_p99_ms)
+            }),
             line(ORANGE.into(), Some(power(Wait(WRITE_LIMIT))), &|second| power(second.excused_set_p99_ms)),
         ],
     };

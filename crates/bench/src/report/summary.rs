@@ -40,7 +40,11 @@ pub fn describe(plan: &Plan) -> String {
     };
     let shape = if plan.tuning.depth > 1 { "multiplexed" } else { "pooled" };
     let (keys, size) = (grouped(plan.keys.ordinary.into()), grouped(plan.value_size as f64));
-    format!("{}: {pace}{hot}, {shape}, {keys} keys of {size} B, seed {}", workload.get_name(), plan.seed)
+    let data = match plan.keys.zones {
+        0 => format!("{keys} keys of {size} B"),
+        zones => format!("{keys} drivers in {zones} zones"),
+    };
+    format!("{}: {pace}{hot}, {shape}, {data}, seed {}", workload.get_name(), plan.seed)
 }
 
 pub fn summarise(timeline: &Timeline<'_>) -> Result<String, fmt::Error> {
@@ -61,11 +65,12 @@ pub fn summarise(timeline: &Timeline<'_>) -> Result<String, fmt::Error> {
     Ok(text)
 }
 
-fn write_latencies(Timeline { totals, seconds, .. }: &Timeline<'_>, text: &mut String) -> fmt::Result {
+fn write_latencies(Timeline { totals, seconds, plan, .. }: &Timeline<'_>, text: &mut String) -> fmt::Result {
     let worst = |pick: fn(&SecondFigures<'_>) -> Wait| seconds.iter().map(pick).max();
+    let [read, write] = plan.request_names();
     let rows = [
-        ("GET", &totals.get, worst(|second| second.excused_get_p99_ms)),
-        ("SET", &totals.set, worst(|second| second.excused_set_p99_ms)),
+        (read, &totals.get, worst(|second| second.excused_get_p99_ms)),
+        (write, &totals.set, worst(|second| second.excused_set_p99_ms)),
         ("GET, not hot", &totals.ordinary_get, None),
         ("SET, not hot", &totals.ordinary_set, None),
         ("before sent", &totals.send_delay, None),
@@ -99,8 +104,9 @@ fn write_events(timeline: &Timeline<'_>, text: &mut String) -> fmt::Result {
             "{at:>7}  {event:width$}{slots:>7}{back:>10}{balanced:>10}{before:>10}{unmoved:>10}{moved:>10}{longest:>10}{traffic:>8}"
         )
     };
-    row(["\n       ", "", "", "keys back", "balanced", "GET p99", "unmoved", "moved", "moved", "pool"])?;
-    row(["at", "event", "slots", "after", "after", "before", "GET p99", "p99", "longest", "traffic"])?;
+    let read_p99 = &format!("{} p99", timeline.plan.request_names()[0]);
+    row(["\n       ", "", "", "keys back", "balanced", read_p99, "unmoved", "moved", "moved", "pool"])?;
+    row(["at", "event", "slots", "after", "after", "before", read_p99, "p99", "longest", "traffic"])?;
     for event in &timeline.events {
         let if_any = |percentiles: &Percentiles, wait: Wait| or_dash((percentiles.count > 0).then_some(wait));
         row([
@@ -212,9 +218,10 @@ fn write_verdict(timeline: &Timeline<'_>, text: &mut String) -> fmt::Result {
     )?;
     for wrong in &check.examples {
         let name = plan.keys.name(wrong.key);
+        let driver = if plan.keys.zones > 0 { format!(", driver {}", wrong.key) } else { String::new() };
         writeln!(
             text,
-            "           {} (slot {}): {}",
+            "           {} (slot {}){driver}: {}",
             name.as_bytes().escape_ascii(),
             name.slot(),
             wrong.explanation

@@ -15,7 +15,6 @@ use crate::plan::Plan;
 use crate::scenario::{Action, Sample};
 
 /// On the 99th percentile of every second.
-pub const READ_LIMIT: Micros = 2 * MILLISECOND;
 pub const WRITE_LIMIT: Micros = 10 * MILLISECOND;
 /// On the 99.9th percentile of the run.
 pub const TAIL_LIMIT: Micros = 50 * MILLISECOND;
@@ -134,8 +133,8 @@ impl Percentiles {
 }
 
 impl Judgement {
-    fn of(seconds: &[Second], pick: fn(&Second) -> &ByKind, widening: u64) -> Self {
-        let (read_limit, write_limit) = (READ_LIMIT * widening, WRITE_LIMIT * widening);
+    fn of(plan: &Plan, seconds: &[Second], pick: fn(&Second) -> &ByKind, widening: u64) -> Self {
+        let (read_limit, write_limit) = (plan.read_limit() * widening, WRITE_LIMIT * widening);
         let is_late = |ByKind { reads, writes }: &ByKind| {
             reads.quantile(0.99) > read_limit || writes.quantile(0.99) > write_limit
         };
@@ -157,9 +156,9 @@ impl<'a> Timeline<'a> {
         let Measurement { plan, timing, findings, crashes, incidents, keys_unread, .. } = measurement;
         let verdict = Verdict {
             correct: findings.wrong_keys == 0 && *keys_unread == 0 && crashes.is_empty(),
-            limits: Judgement::of(&timing.seconds, |second| &second.judged, 1),
-            limits_without_excuses: Judgement::of(&timing.seconds, |second| &second.all, 1),
-            doubled_limits: Judgement::of(&timing.seconds, |second| &second.judged, 2),
+            limits: Judgement::of(plan, &timing.seconds, |second| &second.judged, 1),
+            limits_without_excuses: Judgement::of(plan, &timing.seconds, |second| &second.all, 1),
+            doubled_limits: Judgement::of(plan, &timing.seconds, |second| &second.judged, 2),
         };
         Self {
             version: 1,
@@ -208,7 +207,8 @@ fn totals(Measurement { plan, timing, samples, merged, .. }: &Measurement) -> To
     let compute_cpu: f64 = samples.iter().map(|sample| sample.compute_cpu_seconds).sum();
     let memory_cpu: f64 = samples.iter().map(|sample| sample.memory_cpu_seconds).sum();
     let duration = timing.seconds.len() as f64;
-    let bytes_put = all.writes.count() as f64 * plan.value_size as f64;
+    let bytes_put =
+        if plan.keys.zones > 0 { 0.0 } else { all.writes.count() as f64 * plan.value_size as f64 };
     Totals {
         answered_per_second: answered / duration,
         failed: failures(&all),

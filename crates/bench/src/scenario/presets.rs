@@ -23,6 +23,7 @@ pub struct Preset {
     pub drift: Micros,
     pub hot_rate: u64,
     pub partitions: Option<u32>,
+    pub cache_share: f64,
 }
 
 impl Preset {
@@ -41,11 +42,20 @@ impl Preset {
             drift: 0,
             hot_rate: 0,
             partitions: None,
+            cache_share: 0.01,
         };
         match workload {
             Workload::Steady | Workload::Load => steady,
             Workload::Evening => Self { duration: 50 * SECOND, drift: 30 * SECOND, ..steady },
             Workload::HotKey => Self { rate: 200_000, hot_rate: 200_000, ..steady },
+            Workload::Drivers => Self {
+                duration: 30 * SECOND,
+                rate: 120_000,
+                keys: 400_000,
+                writes: 5.0 / 6.0,
+                cache_share: 1.0,
+                ..steady
+            },
             Workload::Chaos => Self {
                 duration: 40 * SECOND,
                 rate: 10_000,
@@ -83,6 +93,11 @@ impl Preset {
             Workload::HotKey => {
                 vec![Event { victim: Victim::HotOwner, ..Event::new(at(60), Action::Kill, 1) }]
             }
+            Workload::Drivers => vec![
+                Event::new(at(25), Action::Join, fleet),
+                Event::new(at(55), Action::Kill, 1),
+                Event::new(at(75), Action::Freeze, 1),
+            ],
             Workload::Chaos => chaos(duration, fleet, &mut SmallRng::seed_from_u64(seed)),
         }
     }
