@@ -26,6 +26,20 @@ pub struct Key<'a> {
     pub bytes: &'a [u8],
 }
 
+impl Key<'_> {
+    /// Its map and its first eleven bytes, in the highest bits. A smaller start is that of a smaller key.
+    #[inline]
+    pub fn start(self) -> u128 {
+        let mut start = [0; 16];
+        start[0] = self.map;
+        match self.bytes.first_chunk::<11>() {
+            Some(first) => start[1..12].copy_from_slice(first),
+            None => start[1..][..self.bytes.len()].copy_from_slice(self.bytes),
+        }
+        u128::from_be_bytes(start)
+    }
+}
+
 impl Ord for Key<'_> {
     /// Most keys differ in their first eight bytes, which then need no call of `memcmp`.
     #[inline(always)]

@@ -48,6 +48,12 @@ impl<'a> Collection<'a> {
         Ok(Collection::with(Head::decode(head)?, pages))
     }
 
+    /// The same collection, which is unchanged, to be read through other pages.
+    pub fn through<'b>(&'b self, pages: &'b dyn Pages) -> Collection<'b> {
+        assert!(!self.is_changed());
+        Collection::with(self.head, pages)
+    }
+
     #[inline]
     fn with(head: Head<'a>, pages: &'a dyn Pages) -> Collection<'a> {
         Collection {

@@ -127,6 +127,13 @@ impl<'a> Cursor<'a> {
         iter::from_fn(move || self.give(false, |_, entry| Ok(entry)))
     }
 
+    /// Returns the last of these keys, which the counts have promised.
+    pub(crate) fn pass_over(&mut self, count: u64) -> Result<Option<Key<'a>>> {
+        (0..count).try_fold(None, |_, _| {
+            self.give(false, |_, entry| Ok(entry.key)).ok_or(Error::Damaged)?.map(Some)
+        })
+    }
+
     #[inline]
     fn give<T>(
         &mut self,
@@ -260,7 +267,7 @@ impl<'a> Cursor<'a> {
         let (start, end) = (self.start.clone(), self.end.clone());
         let (start, end) = (borrowed(&start), borrowed(&end));
         let from = if self.direction == Direction::Up { start } else { end };
-        let mut blocks = SmallVec::<[Block<'a>; 32]>::new();
+        let mut blocks = SmallVec::<[Block<'a>; 64]>::new();
         blocks.push(self.head);
         let Span { start: leaf_start, end: leaf_end } = self.tree.path(from, self.direction, |block| {
             blocks.push(block);
@@ -269,7 +276,8 @@ impl<'a> Cursor<'a> {
         let (leaf_start, leaf_end) =
             (leaf_start.filter(|&key| key > start), leaf_end.filter(|&key| key < end));
         let (start, end) = (leaf_start.unwrap_or(start), leaf_end.unwrap_or(end));
-        for (age, block) in blocks.into_iter().enumerate() {
+        self.sources.reserve(blocks.len());
+        for (age, &block) in blocks.iter().enumerate() {
             let first = block.rank(start)?;
             // Most runs have nothing for a given leaf.
             if first == block.len() || block.entry(first)?.key >= end {

@@ -19,7 +19,7 @@ pub struct Link {
     pub capacity_bytes: u32,
     pub buffered_bytes: u32,
     /// The pages of its buffer, newest first.
-    pub runs: SmallVec<[u32; 24]>,
+    pub runs: SmallVec<[u32; 40]>,
 }
 
 impl Link {

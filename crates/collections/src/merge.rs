@@ -6,10 +6,13 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use crate::block::{self, Block, Builder, Effect, Entry, Key, bytes_of};
 use crate::link::{Link, Root};
 use crate::numbers::Writer;
 use crate::pages::gather;
+use crate::run::Run;
 use crate::{Error, Result, Shape};
 
 /// Of a link, as a guess for cutting a branch.
@@ -123,19 +126,20 @@ impl<'a> Merger<'a, '_> {
         })
     }
 
-    /// The run to write again with these changes. Runs are kept few by keeping them long, since a lookup reads all.
-    fn short_run(&self, link: &Link, changes: &[Entry<'_>]) -> Option<u32> {
-        let bytes = link.buffered_bytes as usize + bytes_of(changes) / 2;
-        let is_short = !changes.is_empty() && bytes < link.runs.len().saturating_mul(self.shape.run_bytes);
-        link.runs.first().copied().filter(|_| is_short)
-    }
-
     fn buffer(&mut self, link: &mut Link, changes: &[Entry<'a>]) -> Result<()> {
-        if let Some(newest) = self.short_run(link, changes) {
-            let run = Block::open(self.writer.tree.page(newest)?)?;
-            self.writer.replace(newest, block::encode(&combine([run], changes)?))?;
-        } else if !changes.is_empty() {
-            link.runs.insert(0, self.writer.add(block::encode(changes))?);
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let newest =
+            link.runs.first().map(|&newest| Run::open(self.writer.tree.page(newest)?)).transpose()?;
+        // Runs are kept few by keeping them long, since a walk reads all.
+        let bytes = link.buffered_bytes as usize + bytes_of(changes) / 2;
+        if let Some(run) = newest.filter(|_| bytes < link.runs.len().saturating_mul(self.shape.run_bytes)) {
+            let longer = Run::encode(&combine([run.block()?], changes)?, run.older_directory()?);
+            self.writer.replace(link.runs[0], longer)?;
+        } else {
+            let run = Run::encode(changes, newest.map_or(&[], |run| run.directory));
+            link.runs.insert(0, self.writer.add(run)?);
         }
         link.count = count_after(link, changes)?;
         link.buffered_bytes = link.buffered_bytes.saturating_add(bytes_of(changes) as u32);
@@ -183,7 +187,8 @@ impl<'a> Merger<'a, '_> {
                 if is_merged(index, *urge) {
                     misses.note(tree.open(link, |_| Ok(()))).map(drop)
                 } else {
-                    self.short_run(link, share).map_or(Ok(()), |run| misses.note(tree.page(run)).map(drop))
+                    let newest = link.runs.first().filter(|_| !share.is_empty());
+                    newest.map_or(Ok(()), |&run| misses.note(tree.page(run)).map(drop))
                 }
             })
         })?;
@@ -279,19 +284,28 @@ pub fn combine<'a>(
     blocks: impl IntoIterator<Item = Block<'a>>,
     newest: &[Entry<'a>],
 ) -> Result<Vec<Entry<'a>>> {
-    let mut entries = Vec::new();
+    let blocks = SmallVec::<[Block<'a>; 48]>::from_iter(blocks);
+    let mut entries = Vec::with_capacity(blocks.iter().map(Block::len).sum::<usize>() + newest.len());
     for block in blocks {
-        entries.reserve(block.len() + newest.len());
         block.all().try_for_each(|entry| entry.map(|entry| entries.push(entry)))?;
     }
     entries.extend_from_slice(newest);
-    // Being stable, it keeps a key's entries in order of age. It also finds the sorted stretches.
-    entries.sort_by_key(|entry| entry.key);
+    // Numbers sort much faster than entries. Each has the start of a key, and then its entry's place in order of age.
+    let mut order = Vec::from_iter(entries.iter().zip(0..).map(|(entry, age)| entry.key.start() | age));
+    order.sort();
+    let entry_of = |number: u128| entries[number as u32 as usize];
     let mut combined: Vec<Entry<'a>> = Vec::with_capacity(entries.len());
-    for entry in entries {
-        match combined.pop_if(|older| older.key.cmp(&entry.key).is_eq()) {
-            Some(older) => combined.extend(entry.after(older)?),
-            None => combined.push(entry),
+    for alike in order.chunk_by_mut(|one, other| one >> u32::BITS == other >> u32::BITS) {
+        if let [only] = *alike {
+            combined.push(entry_of(only));
+            continue;
+        }
+        alike.sort_by_key(|&number| entry_of(number).key);
+        for entry in alike.iter().copied().map(entry_of) {
+            match combined.pop_if(|older| older.key.cmp(&entry.key).is_eq()) {
+                Some(older) => combined.extend(entry.after(older)?),
+                None => combined.push(entry),
+            }
         }
     }
     Ok(combined)

@@ -1,5 +1,7 @@
 //! What a collection asks of whoever stores it.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 
 use crate::{Error, Result, Shape};
@@ -74,6 +76,46 @@ impl Pages for Inline {
 
     fn max_record_bytes(&self) -> usize {
         self.max_record_bytes
+    }
+}
+
+/// Remembers where pages are, for a command that comes back to the same ones many times.
+pub struct Memo<'a> {
+    pages: &'a dyn Pages,
+    seen: [Cell<Option<Seen<'a>>>; 128],
+}
+
+type Seen<'a> = (PageId, &'a [u8]);
+
+impl<'a> Memo<'a> {
+    pub fn of(pages: &'a dyn Pages) -> Memo<'a> {
+        Memo { pages, seen: [const { Cell::new(None) }; _] }
+    }
+}
+
+impl Pages for Memo<'_> {
+    fn page(&self, id: PageId) -> Result<&[u8]> {
+        let place = &self.seen[id.number as usize % self.seen.len()];
+        match place.get() {
+            Some((seen, page)) if seen == id => Ok(page),
+            _ => self.pages.page(id).inspect(|page| place.set(Some((id, page)))),
+        }
+    }
+
+    fn wait(&self) -> Result<()> {
+        self.pages.wait()
+    }
+
+    fn max_record_bytes(&self) -> usize {
+        self.pages.max_record_bytes()
+    }
+
+    fn work(&self, bytes: usize) -> Result<()> {
+        self.pages.work(bytes)
+    }
+
+    fn search(&self, pages: usize) -> Result<()> {
+        self.pages.search(pages)
     }
 }
 

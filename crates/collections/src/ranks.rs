@@ -2,22 +2,27 @@
 
 use std::ops::Range;
 
-use smallvec::SmallVec;
-
-use crate::block::{Block, Entry, Key};
+use crate::block::{Block, Key};
 use crate::changes::{entry_of, owned};
 use crate::head::total;
 use crate::link::{Link, Root};
-use crate::tree::{Span, child_for, link_of};
-use crate::{Collection, Cursor, Direction, Error, MAPS, Map, Pair, Result};
+use crate::tree::{child_for, link_of};
+use crate::{Collection, Cursor, Direction, Error, Map, Pair, Result};
 
-const AFTER_ALL: Key<'_> = Key { map: MAPS as Map, bytes: &[] };
+/// Passing this many keys takes about as long as finding one's rank.
+const SHORT_WALK: u64 = 32;
+const MOST_GUESSES: usize = 3;
 
 impl Collection<'_> {
     /// The key need not be present.
     pub fn rank(&self, map: Map, key: &[u8]) -> Result<u64> {
-        self.pages.work(key.len())?;
-        let (key, tree) = (Key { map, bytes: key }, self.tree());
+        let rank = self.rank_among_all(Key { map, bytes: key })? - self.count_before(map) as i64;
+        u64::try_from(rank).ok().filter(|&rank| rank <= self.len(map)).ok_or(Error::Damaged)
+    }
+
+    fn rank_among_all(&self, key: Key<'_>) -> Result<i64> {
+        self.pages.work(key.bytes.len())?;
+        let tree = self.tree();
         let added_by = |block: Block<'_>| block.added(block.rank(key)?);
         let changes = self.changes.range(..owned(key));
         let mut rank: i64 = changes.map(|change| entry_of(change).effect.added()).sum();
@@ -32,16 +37,18 @@ impl Collection<'_> {
                     rank += node.rank(key)? as i64;
                 } else {
                     let child = child_for(&node, key, Direction::Up)?;
-                    rank += node
-                        .entries(0..child)
-                        .map(|entry| Link::count_in(entry?.value))
-                        .sum::<Result<i64>>()?;
+                    rank += count_in_first(&node, child)?;
                     link = link_of(&node, child)?;
                 }
             }
         }
-        let rank = u64::try_from(rank - self.count_before(map) as i64).ok();
-        rank.filter(|&rank| rank <= self.len(map)).ok_or(Error::Damaged)
+        Ok(rank)
+    }
+
+    /// About how many keys there are from `start` to `end`. It reads no buffer.
+    pub fn estimate(&self, map: Map, start: &[u8], end: &[u8]) -> Result<u64> {
+        let [start, end] = [start, end].map(|bytes| self.rough_rank(Key { map, bytes }));
+        Ok((end? - start?).max(0) as u64)
     }
 
     /// The keys of these ranks, as far as there are any. Going down, it begins with the last of them.
@@ -49,13 +56,8 @@ impl Collection<'_> {
         let ranks = ranks.start..ranks.end.min(self.len(map));
         let cursor = match direction {
             _ if ranks.is_empty() => self.range(map, &[], Some(&[]), direction),
-            Direction::Up if ranks.start > 0 => {
-                self.range(map, self.key_at(map, ranks.start)?, None, direction)
-            }
-            Direction::Down if ranks.end < self.len(map) => {
-                self.range(map, &[], Some(self.key_at(map, ranks.end)?), direction)
-            }
-            _ => self.range(map, &[], None, direction),
+            Direction::Up => self.cursor_at(map, ranks.start, direction),
+            Direction::Down => self.cursor_at(map, ranks.end, direction),
         };
         Ok(cursor?.exactly(ranks.end.saturating_sub(ranks.start)))
     }
@@ -69,66 +71,79 @@ impl Collection<'_> {
         total(&self.counts[..usize::from(map)])
     }
 
-    fn key_at(&self, map: Map, rank: u64) -> Result<&[u8]> {
-        let rank = self.count_before(map) + rank;
-        if self.head.paging.is_none() && self.changes.is_empty() {
-            return Ok(self.head.block.entry(rank as usize)?.key.bytes);
-        }
-        let (span, rank) = self.leaf_at(rank as i64)?;
-        let (start, end) = (span.start.unwrap_or_default(), span.end.unwrap_or(AFTER_ALL));
-        let mut entries = Cursor::new(self, start, end, Direction::Up).entries();
-        entries.by_ref().take(rank as usize).try_for_each(|entry| entry.map(drop))?;
-        Ok(entries.next().ok_or(Error::Damaged)??.key.bytes)
+    /// It starts in the gap that has `rank` keys below it.
+    fn cursor_at(&self, map: Map, rank: u64, direction: Direction) -> Result<Cursor<'_>> {
+        let from = |key: Key<'_>, direction| match direction {
+            Direction::Up => Cursor::new(self, key, Key { map: map + 1, bytes: &[] }, direction),
+            Direction::Down => Cursor::new(self, Key { map, bytes: &[] }, key, direction),
+        };
+        let (known_rank, known) = self.landmark(map, rank)?;
+        let towards = if known_rank < rank { Direction::Up } else { Direction::Down };
+        let mut cursor = from(known, if known_rank == rank { direction } else { towards });
+        // To turn back, it needs the key above the gap.
+        let is_turning = known_rank != rank && towards != direction;
+        let steps = known_rank.abs_diff(rank) + u64::from(is_turning && towards == Direction::Up);
+        Ok(cursor.pass_over(steps)?.filter(|_| is_turning).map_or(cursor, |above| from(above, direction)))
     }
 
-    /// The leaf in whose span the key of this rank lies, and its rank there.
-    fn leaf_at(&self, mut rank: i64) -> Result<(Span<'_>, i64)> {
-        let (tree, mut span) = (self.tree(), Span::default());
-        let Some(Root { height, mut link }) = tree.root()? else { return Ok((span, rank)) };
-        let mut buffers = vec![self.head.block];
-        for _ in 0..height {
-            let branch = tree.open(&link, |run| {
-                buffers.push(run);
-                Ok(())
-            })?;
-            let mut children = Children::of(&branch)?;
-            let (start, end) = (span.start.unwrap_or_default(), span.end.unwrap_or(AFTER_ALL));
-            children.add(self.changes.range(owned(start)..owned(end.max(start))).map(entry_of).map(Ok))?;
-            for buffer in &buffers {
-                children.add(buffer.entries(buffer.rank(start)?..buffer.rank(end)?))?;
+    /// A key, which need not be present, whose rank is near this one.
+    ///
+    /// Counting every buffered change into its child would take far longer than to guess from the nodes alone, and correct that.
+    fn landmark(&self, map: Map, rank: u64) -> Result<(u64, Key<'_>)> {
+        let ends = [(0, Key { map, bytes: &[] }), (self.len(map), Key { map: map + 1, bytes: &[] })];
+        let mut nearest = ends[usize::from(rank > self.len(map) / 2)];
+        let mut aim = (self.count_before(map) + rank) as i64;
+        for _ in 0..MOST_GUESSES {
+            if nearest.0.abs_diff(rank) <= SHORT_WALK {
+                break;
             }
-            let mut child = 0;
-            while rank >= children.0.get(child).ok_or(Error::Damaged)?.1 {
-                rank -= children.0[child].1;
-                child += 1;
+            let Some(guess) = self.rough_key_at(aim)? else { break };
+            let found = self.rank_among_all(guess)? - self.count_before(map) as i64;
+            if guess.map == map && found.abs_diff(rank as i64) < nearest.0.abs_diff(rank) {
+                nearest = (u64::try_from(found).map_err(|_| Error::Damaged)?, guess);
             }
-            span.narrow(&branch, child)?;
-            link = link_of(&branch, child)?;
+            aim += rank as i64 - found;
         }
-        Ok((span, rank))
+        Ok(nearest)
+    }
+
+    /// Among all the maps, as if each leaf's buffer were spread evenly over it, and there were no others.
+    fn rough_rank(&self, key: Key<'_>) -> Result<i64> {
+        let (tree, mut rank) = (self.tree(), 0);
+        let Some(Root { height, mut link }) = tree.root()? else {
+            return Ok(self.head.block.rank(key)? as i64);
+        };
+        for _ in 0..height {
+            let branch = tree.node(&link)?;
+            let child = child_for(&branch, key, Direction::Up)?;
+            (rank, link) = (rank + count_in_first(&branch, child)?, link_of(&branch, child)?);
+        }
+        let leaf = tree.node(&link)?;
+        Ok(rank + leaf.rank(key)? as i64 * i64::from(link.count) / leaf.len() as i64)
+    }
+
+    /// The inverse.
+    fn rough_key_at(&self, mut rank: i64) -> Result<Option<Key<'_>>> {
+        let tree = self.tree();
+        let (mut block, mut count) = (self.head.block, self.head.block.len() as i64);
+        if let Some(Root { height, mut link }) = tree.root()? {
+            for _ in 0..height {
+                let (branch, mut child) = (tree.node(&link)?, 0);
+                while let count = Link::count_in(branch.entry(child)?.value)?
+                    && rank >= count
+                    && child + 1 < branch.len()
+                {
+                    (rank, child) = (rank - count, child + 1);
+                }
+                link = link_of(&branch, child)?;
+            }
+            (block, count) = (tree.node(&link)?, link.count.into());
+        }
+        let index = (count > 0).then(|| rank.clamp(0, count - 1) * block.len() as i64 / count);
+        index.map(|index| Ok(block.entry(index as usize)?.key)).transpose()
     }
 }
 
-/// Where each child of a branch starts, and how many keys it has.
-struct Children<'a>(SmallVec<[(Key<'a>, i64); 32]>);
-
-impl<'a> Children<'a> {
-    fn of(branch: &Block<'a>) -> Result<Children<'a>> {
-        let children =
-            branch.all().map(|entry| entry.and_then(|entry| Ok((entry.key, Link::count_in(entry.value)?))));
-        children.collect::<Result<_>>().map(Children)
-    }
-
-    /// Counts in changes that are on their way to them, which come in order.
-    fn add<'e>(&mut self, changes: impl Iterator<Item = Result<Entry<'e>>>) -> Result<()> {
-        let (children, mut child) = (&mut self.0[..], 0);
-        for change in changes {
-            let change = change?;
-            while children.get(child + 1).is_some_and(|next| next.0 <= change.key) {
-                child += 1;
-            }
-            children[child].1 += change.effect.added();
-        }
-        Ok(())
-    }
+fn count_in_first(branch: &Block<'_>, children: usize) -> Result<i64> {
+    branch.entries(0..children).map(|entry| Link::count_in(entry?.value)).sum()
 }

@@ -3,7 +3,11 @@
 use crate::block::{Block, Entry, Key};
 use crate::link::{Link, Root};
 use crate::pages::Misses;
+use crate::run::{PRINTED_MAP, Run};
 use crate::{Direction, Error, PageId, Pages, Result};
+
+/// On each level: the node, its newest run, and about one more.
+const PAGES_OF_A_LOOKUP: usize = 3;
 
 #[derive(Clone, Copy)]
 pub struct Tree<'a> {
@@ -88,9 +92,20 @@ impl<'a> Tree<'a> {
     pub fn open(&self, link: &Link, mut show: impl FnMut(Block<'a>) -> Result<()>) -> Result<Block<'a>> {
         self.pages.search(1 + link.runs.len())?;
         for &run in &link.runs {
-            show(Block::open(self.page_among(run, &link.runs, link.page)?)?)?;
+            show(self.run(link, run)?.block()?)?;
         }
-        let node = Block::open(self.page(link.page)?)?;
+        self.node(link)
+    }
+
+    #[inline]
+    fn run(&self, link: &Link, number: u32) -> Result<Run<'a>> {
+        Run::open(self.page_among(number, &link.runs, link.page)?)
+    }
+
+    /// Without its buffer.
+    #[inline]
+    pub fn node(&self, link: &Link) -> Result<Block<'a>> {
+        let node = Block::open(self.page_among(link.page, &link.runs, link.page)?)?;
         if node.len() == 0 { Err(Error::Damaged) } else { Ok(node) }
     }
 
@@ -98,19 +113,29 @@ impl<'a> Tree<'a> {
     pub fn find(&self, key: Key<'_>) -> Result<Option<Entry<'a>>> {
         let Some(Root { mut height, mut link }) = self.root()? else { return Ok(None) };
         loop {
-            let mut found = None;
-            let node = self.open(&link, |run| {
-                if found.is_none() {
-                    found = run.find(key)?.1;
-                }
-                Ok(())
-            })?;
-            match (found, height) {
-                (Some(_), _) => return Ok(found),
-                (None, 0) => return Ok(node.find(key)?.1),
-                _ => (height, link) = (height - 1, link_of(&node, child_for(&node, key, Direction::Up)?)?),
+            if let Some(found) = self.find_buffered(&link, key)? {
+                return Ok(Some(found));
             }
+            let node = self.node(&link)?;
+            if height == 0 {
+                return Ok(node.find(key)?.1);
+            }
+            (height, link) = (height - 1, link_of(&node, child_for(&node, key, Direction::Up)?)?);
         }
+    }
+
+    #[inline]
+    fn find_buffered(&self, link: &Link, key: Key<'_>) -> Result<Option<Entry<'a>>> {
+        let Some(&newest) = link.runs.first().filter(|_| key.map == PRINTED_MAP) else {
+            self.pages.search(1 + link.runs.len())?;
+            let find = |&run| Ok(self.run(link, run)?.block()?.find(key)?.1);
+            return link.runs.iter().find_map(|run| find(run).transpose()).transpose();
+        };
+        self.pages.search(PAGES_OF_A_LOOKUP)?;
+        self.run(link, newest)?.find(key.bytes, |age, index| {
+            let entry = self.run(link, *link.runs.get(age).ok_or(Error::Damaged)?)?.entry(index)?;
+            Ok((entry.key == key).then_some(entry))
+        })
     }
 
     /// Shows the runs on the way to the leaf that [`child_for`] leads to, newest first, and then that leaf.

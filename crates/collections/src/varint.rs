@@ -11,6 +11,10 @@ pub fn put(out: &mut Vec<u8>, mut number: u32) {
     out.push(number as u8);
 }
 
+pub fn length(number: u32) -> usize {
+    (number | 1).ilog2() as usize / 7 + 1
+}
+
 #[inline(always)]
 pub fn take(bytes: &mut &[u8]) -> Result<u32> {
     match **bytes {

@@ -8,8 +8,9 @@ use crate::link::Link;
 use crate::merge::combine;
 use crate::numbers::FreeList;
 use crate::pages::Misses;
+use crate::run::{Run, prints_of};
 use crate::tree::{Span, Tree, link_of};
-use crate::{Collection, Error, Inline, MAPS, Pages, Result};
+use crate::{Collection, Error, Inline, MAPS, Pages, Result, varint};
 
 /// What a sound collection is made of.
 #[derive(Debug, Default)]
@@ -99,12 +100,16 @@ impl<'a> Walk<'a> {
 
     /// `above`: the changes for its span that wait in its ancestors.
     fn node(&mut self, link: &Link, height: u8, span: Span<'a>, above: &[Entry<'a>]) -> Result<()> {
-        let (mut blocks, mut count) = (Vec::new(), 0);
+        let (mut blocks, mut directory, mut count) = (Vec::new(), Vec::new(), 0);
         let node = self.tree.open(link, |run| {
-            count += run.added(sorted(run, span)?.len())?;
+            varint::put_slice(&mut directory, &Vec::from_iter(prints_of(&sorted(run, span)?)));
+            count += run.added(run.len())?;
             blocks.push(run);
             Ok(())
         })?;
+        if let Some(&newest) = link.runs.first() {
+            require(Run::open(self.tree.page(newest)?)?.directory == directory)?;
+        }
         link.runs.iter().chain([&link.page]).try_for_each(|&page| self.claim(page).map(drop))?;
         self.census.most_runs = self.census.most_runs.max(link.runs.len());
         blocks.extend((height == 0).then_some(node));

@@ -6,13 +6,15 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::earth::{Cell, Point};
+use super::earth::{Cell, Gauge, Point};
 use crate::Scope;
 use crate::failure::Outcome;
 use crate::keyed::sorted::SortedSet;
 
-/// A cell with more members is split.
-const FEW_MEMBERS: u64 = 24;
+/// A cell that seems to have more members is split.
+const FEW_MEMBERS: u64 = 32;
+/// So is one that turns out to have more than this.
+const MOST_MEMBERS: u64 = 3 * FEW_MEMBERS;
 /// Of measuring a distance, or of passing eight sides of a polygon.
 const GEOMETRY_EFFORT: usize = 64;
 
@@ -135,30 +137,40 @@ impl Area {
         wanted: Wanted,
         keys: &Scope<'_>,
     ) -> Outcome<Vec<Found<'a>>> {
-        let (mut cells, mut found) = (BinaryHeap::from([Reverse((0, Cell::WORLD))]), BinaryHeap::new());
-        let (mut reach, mut members) = (self.reach_metres(), Vec::new());
+        let (mut reach, mut members, mut found) = (
+            self.reach_metres(),
+            Vec::with_capacity(FEW_MEMBERS as usize),
+            BinaryHeap::with_capacity(FEW_MEMBERS as usize),
+        );
+        let gauge = Gauge::new(self.centre, reach);
+        let ranked = |cell: Cell| Reverse((gauge.least_metres_to(cell.corners()).to_bits(), cell));
+        let mut cells = BinaryHeap::with_capacity(FEW_MEMBERS as usize);
+        cells.push(ranked(if set.count() <= FEW_MEMBERS { Cell::WORLD } else { gauge.cell_around(reach) }));
         while let Some(Reverse((_, cell))) =
             cells.pop().filter(|nearest| f64::from_bits(nearest.0.0) <= reach)
         {
             // A cell far larger than the area is split unread, since most of its members would be of no use.
-            let is_worth_reading = cell.height_metres() <= 4.0 * reach || set.count() <= FEW_MEMBERS;
+            let is_worth_reading = set.count() <= FEW_MEMBERS
+                || cell.height_metres() <= 4.0 * reach && set.estimate(cell.scores())? <= FEW_MEMBERS;
             members.clear();
             if cell.is_smallest() || is_worth_reading {
-                let limit = if cell.is_smallest() { u64::MAX } else { FEW_MEMBERS + 1 };
+                let limit = if cell.is_smallest() { u64::MAX } else { MOST_MEMBERS + 1 };
                 set.scores(cell.scores(), limit)?
                     .try_for_each(|scored| scored.map(|scored| members.push(scored)))?;
             }
-            if !cell.is_smallest() && (!is_worth_reading || members.len() as u64 > FEW_MEMBERS) {
+            if !cell.is_smallest() && (!is_worth_reading || members.len() as u64 > MOST_MEMBERS) {
                 keys.work(4 * GEOMETRY_EFFORT)?;
                 let quarters = cell.quarters().filter(|&quarter| self.may_overlap(quarter));
-                cells.extend(
-                    quarters.map(|cell| Reverse((cell.least_metres_from(self.centre).to_bits(), cell))),
-                );
+                cells.extend(quarters.map(ranked).filter(|cell| f64::from_bits(cell.0.0) <= reach));
                 continue;
             }
             for &(score, member) in &members {
                 keys.work(GEOMETRY_EFFORT)?;
-                let Some(metres) = self.metres_if_within(Point::of_score(score), keys)? else { continue };
+                let point = Point::of_score(score);
+                if gauge.least_metres_to([point; 2]) > reach {
+                    continue;
+                }
+                let Some(metres) = self.metres_if_within(point, keys)? else { continue };
                 found.push(Found { metres_bits: metres.to_bits(), score_bits: score.to_bits(), member });
                 match wanted {
                     Wanted::Any(count) if found.len() as u64 == count => return Ok(found.into_vec()),

@@ -3,6 +3,7 @@
 //! A geohash interleaves 26 bits of longitude with 26 of latitude, so every [`Cell`] is a range of scores. The
 //! eastern and northern edges themselves need a 27th bit.
 
+use std::f64::consts::FRAC_PI_2;
 use std::ops::Range;
 
 use crate::failure::{Outcome, failure};
@@ -134,18 +135,50 @@ impl Cell {
             latitude: edge(steps[1] + offset, MAX_LATITUDE).min(MAX_LATITUDE),
         })
     }
+}
 
-    /// No point in the cell is nearer, even after rounding.
-    pub fn least_metres_from(self, point: Point) -> f64 {
-        let [low, high] = self.corners();
+/// Bounds the distances from one point, without trigonometry.
+pub(super) struct Gauge {
+    centre: Point,
+    /// The least product of the cosines of its latitude and of one within reach.
+    cosines: f64,
+}
+
+impl Gauge {
+    pub fn new(centre: Point, reach_metres: f64) -> Gauge {
+        let farthest =
+            (centre.latitude.abs() + (reach_metres / RADIUS_METRES).to_degrees()).min(MAX_LATITUDE);
+        Gauge { centre, cosines: centre.latitude.to_radians().cos() * farthest.to_radians().cos() }
+    }
+
+    /// No point between these corners that is within reach is nearer, even after rounding.
+    pub fn least_metres_to(&self, [low, high]: [Point; 2]) -> f64 {
         let gap = |low: f64, high: f64, degrees: f64| (low - degrees).max(degrees - high).max(0.0);
         let around =
-            [-360.0, 0.0, 360.0].map(|turn| gap(low.longitude, high.longitude, point.longitude + turn));
+            [-360.0, 0.0, 360.0].map(|turn| gap(low.longitude, high.longitude, self.centre.longitude + turn));
+        // Two terms of its series are less than a sine, and a sine is less than its arc.
         let [along, across] =
-            [gap(low.latitude, high.latitude, point.latitude), around[0].min(around[1]).min(around[2])]
-                .map(|degrees| (degrees.to_radians() / 2.0).sin());
-        let farthest_latitude = low.latitude.abs().max(high.latitude.abs());
-        let cosines = point.latitude.to_radians().cos() * farthest_latitude.to_radians().cos();
-        (arc_metres(along, across, cosines) * (1.0 - 1e-6) - 1e-3).max(0.0)
+            [gap(low.latitude, high.latitude, self.centre.latitude), around[0].min(around[1]).min(around[2])]
+                .map(|degrees| degrees.to_radians() / 2.0)
+                .map(|half| half - half.powi(3) * (1.0 / 6.0));
+        let chord = 2.0 * RADIUS_METRES * (along * along + self.cosines * across * across).sqrt();
+        (chord * (1.0 - 1e-6) - 1e-3).max(0.0)
+    }
+
+    /// One that holds every point within reach.
+    pub fn cell_around(&self, reach_metres: f64) -> Cell {
+        let along = ((reach_metres + 1.0) / RADIUS_METRES).to_degrees();
+        // The sine of half a difference in longitude is at least that difference over π.
+        let across = along * FRAC_PI_2 / self.cosines.sqrt();
+        let Point { longitude, latitude } = self.centre;
+        if longitude.abs() + across >= MAX_LONGITUDE || latitude.abs() + along >= MAX_LATITUDE {
+            return Cell::WORLD;
+        }
+        let [low, high] = [-1.0, 1.0].map(|side| {
+            Point { longitude: longitude + side * across, latitude: latitude + side * along }
+                .hash(MAX_LATITUDE)
+        });
+        let size = (u64::BITS - (low ^ high).leading_zeros()).div_ceil(2);
+        Cell { first_hash: low >> (2 * size) << (2 * size), size }
     }
 }

@@ -4,6 +4,7 @@ mod area;
 mod earth;
 pub(crate) mod search;
 
+use smallvec::SmallVec;
 use tenure_resp::{Reply, Request};
 
 use self::earth::Point;
@@ -91,5 +92,8 @@ fn reply_point(point: Point, reply: &mut Reply<'_>) {
 
 fn reply_distance(distance: f64, reply: &mut Reply<'_>) {
     let steps = (distance * 10_000.0).round_ties_even() as u64;
-    reply.bulk(format!("{}.{:04}", steps / 10_000, steps % 10_000));
+    let mut text = SmallVec::<[u8; 32]>::from_slice(itoa::Buffer::new().format(steps / 10_000).as_bytes());
+    text.push(b'.');
+    text.extend([1000, 100, 10, 1].map(|place| b'0' + (steps / place % 10) as u8));
+    reply.bulk(&text[..]);
 }

@@ -2,17 +2,18 @@
 
 use std::cmp::Ordering;
 
-use tenure_collections::Direction;
+use tenure_collections::{Direction, Memo};
 use tenure_resp::{Reply, Request, parse_integer};
 
 use super::area::{Area, Found, Shape, Wanted};
 use super::earth::Point;
 use super::{POINT_BYTES, metres_in, place, reply_distance, reply_point};
+use crate::collection::Open;
 use crate::failure::{Failure, Outcome, failure};
 use crate::keyed::arguments::Arguments;
 use crate::keyed::sort_by;
 use crate::keyed::sorted::SortedSet;
-use crate::{Scope, double, quote};
+use crate::{SORTED_SET, Scope, double, quote};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Form {
@@ -224,6 +225,8 @@ fn length(arguments: &mut Arguments<'_>, error: &'static str) -> Outcome<f64> {
 fn search(form: Form, request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let stored = {
         let set = SortedSet::open(keys, usize::from(form == Form::SearchAndStore))?;
+        let pages = Memo::of(keys);
+        let set = SortedSet(Open::keyless(set.0.through(&pages), SORTED_SET));
         let mut search = Search::parse(form, request, &set)?;
         let found = search.find(&set, keys)?;
         let Some(destination) = search.destination else { return search.reply(&found, keys, reply) };

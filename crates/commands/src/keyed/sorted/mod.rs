@@ -142,6 +142,11 @@ impl<'a> SortedSet<'a> {
         Ok(self.0.range(ORDER, &start, Some(&end), Direction::Up)?.limit(limit).keys().map(scored))
     }
 
+    /// About how many members have these scores.
+    pub fn estimate(&self, scores: Range<f64>) -> Outcome<u64> {
+        Ok(self.0.estimate(ORDER, &encode_score(scores.start), &encode_score(scores.end))?)
+    }
+
     pub fn finish(self) -> Outcome<Finished> {
         self.0.finish()
     }
