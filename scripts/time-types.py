@@ -7,7 +7,6 @@ a second, and microseconds of the serving process's CPU for each. Needs a releas
 
 import argparse
 import os
-import re
 import subprocess
 import tempfile
 import time
@@ -47,8 +46,7 @@ def ask(port: int, *words: str, piped: str = "") -> str:
     return subprocess.run(command, input=piped, capture_output=True, text=True, check=bool(piped)).stdout
 
 
-def cpu_seconds(port: int) -> float:
-    [process] = re.findall(r"process_id:(\d+)", ask(port, "INFO", "server"))
+def cpu_seconds(process: int) -> float:
     user, system = Path(f"/proc/{process}/stat").read_text().rpartition(")")[2].split()[11:13]
     return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
 
@@ -64,25 +62,27 @@ def fill(port: int, kind: str, size: int) -> None:
     ask(port, "--pipe", piped="\r\n".join(commands()) + "\r\n")
 
 
-def measure(port: int, case: str, size: int, requests: int) -> tuple[float, float]:
+def measure(port: int, process: int, case: str, size: int, requests: int) -> tuple[float, float]:
     words = case.replace("MIDDLE", str(size // 2)).replace("SIZE", str(size)).split()
     flags = f"-p {port} -r {size} -n {requests} -c 16 -P 32 -q".split()
-    began, cpu = time.monotonic(), cpu_seconds(port)
+    began, cpu = time.monotonic(), cpu_seconds(process)
     subprocess.run(["valkey-benchmark", *flags, "--", *words], check=True, stdout=subprocess.DEVNULL)
-    return requests / (time.monotonic() - began) / 1e3, (cpu_seconds(port) - cpu) / requests * 1e6
+    return requests / (time.monotonic() - began) / 1e3, (cpu_seconds(process) - cpu) / requests * 1e6
 
 
-def print_table(ports: list[int], options: argparse.Namespace) -> None:
+def print_table(servers: dict[int, int], options: argparse.Namespace) -> None:
+    """`servers` has the serving process of each port."""
     print("| Members | " + " | ".join(f"{size:,}" for size in options.sizes) + " |")
     print("|---" * (1 + len(options.sizes)) + "|", flush=True)
     for kind in options.types:
         cells: dict[str, list[str]] = {case: [] for case in CASES[kind]}
         for size in options.sizes:
-            for port in ports:
+            for port in servers:
                 fill(port, kind, size)
             # Changes come first, so that reads meet the buffers of a collection that is in use.
             for case in reversed(CASES[kind]):
-                (rate, cpu), (their_rate, their_cpu) = (measure(port, case, size, options.requests) for port in ports)
+                figures = (measure(*server, case, size, options.requests) for server in servers.items())
+                (rate, cpu), (their_rate, their_cpu) = figures
                 cells[case].append(f"{rate:.0f} / {their_rate:.0f}; {cpu:.1f} / {their_cpu:.1f}")
         for case, row in cells.items():
             name = ", ".join(f"`{command.split()[0]}`" for command in case.split(";"))
@@ -102,7 +102,7 @@ def main() -> None:
     with ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.dir))
         environment = os.environ | {"VALKEY_DIR": f"{directory}/valkey", "VALKEY_PORT": str(ports[1])}
-        stack.callback(subprocess.run, [VALKEY, "stop"], env=environment, check=True)
+        stack.callback(lambda: subprocess.run([VALKEY, "stop"], env=environment, check=True))
         subprocess.run([VALKEY, "start", "1", "durable"], env=environment, check=True)
         flags = f"--compute 1 --port {ports[0]} --cache 1GiB --size 1GiB".split()
         tenure = subprocess.Popen([options.tenure, "dev", *flags, "--dir", f"{directory}/tenure"], stdout=subprocess.DEVNULL)
@@ -112,7 +112,9 @@ def main() -> None:
             if tenure.poll() is not None:
                 parser.exit(1, "tenure dev has ended\n")
             time.sleep(0.1)
-        print_table(ports, options)
+        ours = subprocess.check_output(["pgrep", "--parent", str(tenure.pid), "--full", " compute "])
+        theirs = Path(f"{directory}/valkey/{ports[1]}/pid").read_text()
+        print_table({ports[0]: int(ours), ports[1]: int(theirs)}, options)
 
 
 if __name__ == "__main__":
