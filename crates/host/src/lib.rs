@@ -41,7 +41,7 @@ pub use reloaded::Reloaded;
 pub use runtime::{Runtime, end_of_turn, next_turn, spawn, turn};
 pub use signal::Signal;
 pub use time_slice::TimeSlice;
-pub use waiting::time_behind;
+pub use waiting::{is_taking_it_easy, take_it_easy, time_behind};
 
 /// What a TLS port answers, in the clear, to a client that does not use TLS. To Redis clients it is an error reply.
 pub const TLS_REQUIRED: &str = "-ERR TLS is required on this port\r\n";

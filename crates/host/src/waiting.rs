@@ -2,7 +2,8 @@
 //!
 //! Waking a sleeping core costs its waker several microseconds, and on a virtual machine the sleeper can take
 //! a millisecond to run again. So a thread whose events have lately come close together keeps polling for a
-//! moment before it sleeps. A lightly loaded thread never does.
+//! moment before it sleeps. A lightly loaded thread never does. Nor does one whose work is being delayed on purpose,
+//! unless it works half of the time anyway: then sleeping saves little, and costs much latency (journal/holding-frames.md).
 //!
 //! A busy thread always finds events, and the kernel would let it keep a shared core for milliseconds. So one
 //! that polls gives way to any other thread after every turn.
@@ -15,7 +16,7 @@ use std::time::Duration;
 use rustix::event::epoll;
 use rustix::time::Timespec;
 
-use crate::Instant;
+use crate::{Instant, latest_reading};
 
 /// The longest that a thread polls, and the longest wait that counts as short.
 const BRIEF: Duration = Duration::from_micros(250);
@@ -27,8 +28,14 @@ const MOST_POINTS: u32 = 64;
 /// A thread that keeps up has short turns, which leave no work over. It is never idle either, because smaller batches cost
 /// more, so its CPU time does not show how much more it could do.
 const LONG_TURN: Duration = Duration::from_micros(500);
+/// Several of a worker's ticks.
+const EASE: Duration = Duration::from_millis(2);
+/// The share of its time that a thread works is of about this long.
+const RECENT: Duration = Duration::from_millis(20);
 
 thread_local! {
+    static EASY_UNTIL: Cell<Instant> = const { Cell::new(Instant(0)) };
+    static IS_MOSTLY_IDLE: Cell<bool> = const { Cell::new(false) };
     static TIME_BEHIND: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
@@ -37,15 +44,39 @@ pub fn time_behind() -> Duration {
     TIME_BEHIND.get()
 }
 
+/// Says that this thread's work is being delayed on purpose, so that for a moment it need not poll.
+pub fn take_it_easy() {
+    EASY_UNTIL.set(latest_reading() + EASE);
+}
+
+/// Never on a simulated host.
+#[inline]
+pub fn is_taking_it_easy() -> bool {
+    IS_MOSTLY_IDLE.get() && latest_reading() < EASY_UNTIL.get()
+}
+
 #[derive(Default)]
 pub(crate) struct Waiter {
     points: u32,
     woke_at: Option<Instant>,
+    recent_work: Duration,
+    recent_waits: Duration,
 }
 
 impl Waiter {
     fn is_busy(&self) -> bool {
-        self.points >= MOST_POINTS / 2
+        self.points >= MOST_POINTS / 2 && !is_taking_it_easy()
+    }
+
+    fn note_round(&mut self, turn: Duration, wait: Duration) {
+        self.points = match wait < BRIEF {
+            true => MOST_POINTS.min(self.points + 1),
+            false => self.points.saturating_sub(LONG_WAIT_PENALTY),
+        };
+        let fading = if self.recent_work + self.recent_waits > RECENT { 2 } else { 1 };
+        self.recent_work = self.recent_work / fading + turn.min(RECENT);
+        self.recent_waits = self.recent_waits / fading + wait.min(RECENT);
+        IS_MOSTLY_IDLE.set(self.recent_work < self.recent_waits);
     }
 
     /// Returns when `ready` has events or `due` has come.
@@ -86,10 +117,8 @@ impl Waiter {
             }
             std::thread::yield_now();
         }
-        self.points = match *self.woke_at.insert(now()) - began < BRIEF {
-            true => MOST_POINTS.min(self.points + 1),
-            false => self.points.saturating_sub(LONG_WAIT_PENALTY),
-        };
+        let wait = *self.woke_at.insert(now()) - began;
+        self.note_round(turn, wait);
         Ok(())
     }
 }
@@ -98,6 +127,20 @@ impl Waiter {
 mod tests {
     use super::*;
     use crate::{next_turn, os};
+
+    #[test]
+    fn only_a_thread_that_mostly_waits_stops_polling_when_it_may() {
+        for (turn_us, is_eased, polls) in [(30, false, true), (30, true, false), (70, true, true)] {
+            let mut waiter = Waiter::default();
+            for _ in 0..1000 {
+                waiter.note_round(Duration::from_micros(turn_us), Duration::from_micros(100 - turn_us));
+            }
+            if is_eased {
+                take_it_easy();
+            }
+            assert_eq!(waiter.is_busy(), polls);
+        }
+    }
 
     #[test]
     fn a_turn_that_leaves_work_over_counts_as_behind_however_short() {

@@ -20,6 +20,9 @@ impl Pool {
             if member.boot.get() != Some(greeting.boot) || has_shrunk {
                 self.admit(&member, &link, &address).await?;
             }
+            if lane == Lane::Request {
+                link.keep_cadence();
+            }
             self.insist_on_use_of(&member).map(|()| link)
         }
         .await;

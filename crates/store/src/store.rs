@@ -157,6 +157,7 @@ impl<O: Operation> Store<O> {
         count(&ownership.requests, 1);
         count(&self.0.submissions, 1);
         let shared = &*self.0.shared;
+        shared.pool.traffic().cadence.note_request();
         let job =
             Job::new(work, &shared.site, self.0.submissions.get(), shared.tick.get(), shared.pool.moment());
         self.0.intake.take(shared, ownership, job);

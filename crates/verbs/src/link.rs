@@ -3,7 +3,9 @@
 //! A verb is queued when it is called, and all the verbs of a turn, or of a round trip, leave in one frame. Its future only
 //! watches a slot, so it allocates nothing, and dropping it does not withdraw the verb.
 
+mod cadence;
 mod connection;
+mod trials;
 mod window;
 
 use std::cell::Cell;
@@ -15,13 +17,15 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use tenure_host::{Instant, Stream};
 
+pub use self::cadence::Cadence;
 use self::connection::{Answer, Connection};
 use crate::wire::Verb;
 use crate::{ConnectError, Greeting, Secrets, handshake};
 
-/// Cumulative counts over any number of links.
-#[derive(Debug, Default)]
+/// What a worker's links share. The counts are cumulative.
+#[derive(Default)]
 pub struct Traffic {
+    pub cadence: Cadence,
     /// Frames sent.
     pub round_trips: Cell<u64>,
     /// Calls that wrote to a socket. A frame may take several.
@@ -92,6 +96,11 @@ impl Link {
             tenure_host::timeout(handshake::PATIENCE, introduction).await.ok_or(ConnectError::TimedOut)??;
         let connection = Connection::start(stream, traffic, greeting.synced_count);
         Ok(Link(Rc::new(Handle { connection, greeting, name })))
+    }
+
+    /// For a link that carries clients' requests: its frames will leave by the worker's [`Cadence`].
+    pub fn keep_cadence(&self) {
+        self.0.connection.keeps_cadence.set(true);
     }
 
     pub fn greeting(&self) -> &Greeting {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use zerocopy::little_endian::{U32, U64};
+use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 /// The longest range that one verb may cover. No message is longer than a header and twice this.
@@ -37,7 +37,9 @@ pub enum Status {
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 pub struct Request {
-    pub verb: U32,
+    pub verb: U16,
+    /// Not zero if the client holds its frames and sleeps between them, so that the node need not poll either.
+    pub is_unhurried: U16,
     /// Chosen by the client, and repeated in the reply.
     pub tag: U32,
     pub address: U64,

@@ -54,7 +54,7 @@ impl<'a> Lookahead<'a> {
     #[inline]
     fn fetch(&mut self) {
         if let Some((request, range)) = take(self.storage, &mut self.unfetched)
-            && request.verb == Verb::Read as u32
+            && request.verb == Verb::Read as u16
         {
             self.storage.image().prefetch(range.start..range.end.min(range.start + MOST_PREFETCHED_BYTES));
         }

@@ -141,6 +141,9 @@ impl Requests<'_> {
     /// Serves the whole messages at the front of `input`, adding their work to `covered`.
     fn serve(&self, input: &mut BytesMut, covered: &mut usize) -> io::Result<Pause> {
         let (mut served, mut lookahead) = (0, Lookahead::start(self.storage, input));
+        if header(input).is_some_and(|first| first.is_unhurried != 0) {
+            tenure_host::take_it_easy();
+        }
         let pause = loop {
             let Some(request) = header(&input[served..]) else { break Pause::Input(0) };
             let verb =

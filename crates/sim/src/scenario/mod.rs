@@ -14,6 +14,8 @@ mod raw_verbs;
 mod recipe;
 mod repair;
 mod setup;
+#[cfg(test)]
+mod ticks;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};

@@ -50,6 +50,9 @@ pub struct Connection {
     pub window: Window,
     /// Not while the socket is too full to take the last one.
     pub is_filling_frame: Cell<bool>,
+    pub keeps_cadence: Cell<bool>,
+    /// Whether the cadence counts it as busy.
+    is_busy: Cell<bool>,
     slots: RefCell<Slab<Slot>>,
     inbox: RefCell<Inbox>,
     outbox: RefCell<Outbox>,
@@ -112,6 +115,7 @@ impl Connection {
         }
         self.loss.set(Some(loss));
         self.outbox.take();
+        self.set_busy(false);
         for (_, slot) in self.slots.borrow_mut().iter_mut() {
             if let Slot::Waiting { waker, .. } = slot {
                 waker.take().into_iter().for_each(Waker::wake);
@@ -122,12 +126,18 @@ impl Connection {
         self.ended.notify();
     }
 
+    fn set_busy(&self, is_busy: bool) {
+        let was_busy = self.is_busy.replace(is_busy);
+        self.traffic.cadence.busy_links.update(|links| links + u32::from(is_busy) - u32::from(was_busy));
+    }
+
     /// Returns the verb's tag.
     pub fn queue(&self, verb: Verb, address: u64, length: u32, expected: &[u8], new: Bytes) -> u32 {
         let saturated = |bytes: &[u8]| u32::try_from(bytes.len()).unwrap_or(u32::MAX).into();
         let tag = self.slots.borrow().vacant_key() as u32;
         let request = Request {
-            verb: (verb as u32).into(),
+            verb: (verb as u16).into(),
+            is_unhurried: u16::from(tenure_host::is_taking_it_easy()).into(),
             tag: tag.into(),
             address: address.into(),
             length: length.into(),
@@ -157,6 +167,9 @@ impl Connection {
         if verb != Verb::Read {
             outbox.copy(expected);
             outbox.share(new);
+            if self.keeps_cadence.get() {
+                self.traffic.cadence.note_mutation();
+            }
         }
         tag
     }
@@ -188,7 +201,12 @@ impl Connection {
             if let Some(deadline) = self.held_until.get() {
                 select(pin!(self.released.notified()), tenure_host::sleep_until(deadline)).await;
             }
-            tenure_host::end_of_turn().await;
+            if self.keeps_cadence.get() {
+                self.set_busy(true);
+                self.traffic.cadence.departure().await;
+            } else {
+                tenure_host::end_of_turn().await;
+            }
             self.is_filling_frame.set(false);
             self.held_until.set(self.outbox_has_reads.take().then(|| tenure_host::now() + LONGEST_HOLD));
             self.traffic.round_trips.update(|count| count + 1);
@@ -262,6 +280,9 @@ impl Connection {
         }
         if self.unanswered.get() < unanswered {
             self.window.note_answered(answered_bytes, tenure_host::now());
+        }
+        if self.unanswered.get() == 0 {
+            self.set_busy(false);
         }
         Ok(next_bytes)
     }
