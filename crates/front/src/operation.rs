@@ -51,23 +51,27 @@ pub struct Operation {
 }
 
 impl Operation {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn new(order: Order, origin: Origin, serial: u64, timing: Timing) -> Box<Operation> {
         let (made, may_share, held_since, is_in_doubt, was_overtaken, number, charge) = Default::default();
-        Box::new(Operation {
-            order,
-            made,
-            origin,
-            may_share,
-            serial,
-            timing,
-            held_since,
-            is_in_doubt,
-            was_overtaken,
-            number,
-            escort: None,
-            charge,
-        })
+        // Allocated first, so that it is built in place.
+        Box::write(
+            Box::new_uninit(),
+            Operation {
+                order,
+                made,
+                origin,
+                may_share,
+                serial,
+                timing,
+                held_since,
+                is_in_doubt,
+                was_overtaken,
+                number,
+                escort: None,
+                charge,
+            },
+        )
     }
 
     #[inline]

@@ -19,6 +19,7 @@ struct Direction {
 #[derive(Default)]
 pub(crate) struct Readiness {
     directions: [Direction; 2],
+    on_readable: Option<Box<dyn Fn()>>,
     hung_up_at: Option<Instant>,
     /// The turn in which the socket was made or accepted.
     made_in: u64,
@@ -30,6 +31,7 @@ const READ: usize = 0;
 const WRITE: usize = 1;
 
 impl Readiness {
+    #[inline(always)]
     pub fn note(&mut self, event: Event, turn: u64, now: impl FnOnce() -> Instant) {
         // A socket's first events may be of any age. Later ones are of what has happened since the last turn began.
         let is_news = matches!(event, Event::HungUp(_)) || self.directions[READ].blocked;
@@ -39,15 +41,21 @@ impl Readiness {
         if matches!(event, Event::HungUp(_)) {
             self.hung_up_at.get_or_insert_with(now);
         }
-        let unblocked = match event {
-            Event::Readable(_) => READ..=READ,
-            Event::Writable(_) => WRITE..=WRITE,
-            _ => READ..=WRITE,
-        };
-        for direction in &mut self.directions[unblocked] {
-            direction.blocked = false;
-            direction.waker.take().into_iter().for_each(Waker::wake);
+        if !matches!(event, Event::Writable(_)) && self.directions[READ].unblock() {
+            self.on_readable.iter().for_each(|call| call());
         }
+        if !matches!(event, Event::Readable(_)) {
+            self.directions[WRITE].unblock();
+        }
+    }
+}
+
+impl Direction {
+    /// Returns whether it was blocked.
+    #[inline]
+    fn unblock(&mut self) -> bool {
+        self.waker.take().into_iter().for_each(Waker::wake);
+        std::mem::take(&mut self.blocked)
     }
 }
 
@@ -67,6 +75,7 @@ impl Socket {
         })
     }
 
+    #[inline(always)]
     fn readiness<T>(&self, action: impl FnOnce(&mut Readiness) -> T) -> T {
         runtime::with(|core| action(&mut core.sockets.borrow_mut()[self.id]))
     }
@@ -83,6 +92,7 @@ impl Socket {
     }
 
     /// Makes `call` unless the socket is known to block. `None` means that it would.
+    #[inline(always)]
     fn attempt<T>(&self, direction: usize, call: impl FnOnce() -> io::Result<T>) -> io::Result<Option<T>> {
         if self.readiness(|readiness| readiness.directions[direction].blocked) {
             return Ok(None);
@@ -166,6 +176,17 @@ impl Stream {
     /// See [`Host::acknowledge`].
     pub fn acknowledge(&self) {
         self.0.host.acknowledge(self.0.id);
+    }
+
+    /// `call` is made whenever the socket becomes readable, before any task runs. It must not use a socket.
+    pub fn on_readable(&self, call: Option<Box<dyn Fn()>>) {
+        self.0.readiness(|readiness| readiness.on_readable = call);
+    }
+
+    /// Whether a read may find something.
+    #[inline]
+    pub fn is_readable(&self) -> bool {
+        self.0.readiness(|readiness| !readiness.directions[READ].blocked)
     }
 
     pub fn poll_readable(&self, context: &Context<'_>) -> Poll<()> {

@@ -15,6 +15,7 @@ use bytes::BytesMut;
 use mio::unix::SourceFd;
 use mio::{Interest, Poll, Token};
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
+use rustix::net::{RecvFlags, SendFlags, recv, send};
 use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
@@ -107,6 +108,16 @@ enum Endpoint {
     Failed(io::Error),
 }
 
+impl Endpoint {
+    #[cold]
+    fn failure(&self) -> io::Error {
+        match self {
+            Endpoint::Failed(error) => io::Error::new(error.kind(), error.to_string()),
+            _ => ErrorKind::WouldBlock.into(),
+        }
+    }
+}
+
 /// Tells a thread that a name has been looked up.
 struct Lookups {
     have_news: AtomicBool,
@@ -127,16 +138,13 @@ impl WakeHandle for mio::Waker {
 }
 
 impl Os {
-    #[inline]
+    #[inline(always)]
     fn socket(&self, id: SocketId) -> io::Result<Ref<'_, Socket>> {
         let open = Ref::filter_map(self.sockets.borrow(), |sockets| match &sockets[id] {
             Endpoint::Open { socket, .. } => Some(socket),
             _ => None,
         });
-        open.map_err(|sockets| match &sockets[id] {
-            Endpoint::Failed(error) => io::Error::new(error.kind(), error.to_string()),
-            _ => ErrorKind::WouldBlock.into(),
-        })
+        open.map_err(|sockets| sockets[id].failure())
     }
 
     fn add(&self, make: impl FnOnce(SocketId) -> io::Result<Endpoint>) -> io::Result<SocketId> {
@@ -272,8 +280,8 @@ impl Host for Os {
 
     fn read(&self, id: SocketId, buffer: &mut BytesMut) -> io::Result<usize> {
         let socket = self.socket(id)?;
-        let count =
-            note_call(id, Direction::Read, || self.now(), || socket.recv(buffer.spare_capacity_mut()))?;
+        let receive = || Ok(recv(&*socket, buffer.spare_capacity_mut(), RecvFlags::empty())?.1);
+        let count = note_call(id, Direction::Read, || self.now(), receive)?;
         // SAFETY: the kernel has initialised the first `count` bytes of the spare capacity.
         unsafe { buffer.set_len(buffer.len() + count) };
         Ok(count)
@@ -281,11 +289,11 @@ impl Host for Os {
 
     fn write(&self, id: SocketId, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
         let socket = self.socket(id)?;
-        let send = || match pieces {
-            [piece] => socket.send(piece),
+        let call = || match pieces {
+            [piece] => Ok(send(&*socket, piece, SendFlags::empty())?),
             _ => socket.send_vectored(pieces),
         };
-        note_call(id, Direction::Write, || self.now(), send)
+        note_call(id, Direction::Write, || self.now(), call)
     }
 
     fn close(&self, socket: SocketId) {

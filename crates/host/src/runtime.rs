@@ -42,21 +42,23 @@ pub(crate) struct Core {
 }
 
 thread_local! {
-    static CURRENT: RefCell<Option<Rc<Core>>> = const { RefCell::new(None) };
+    static CURRENT: Cell<*const Core> = const { Cell::new(std::ptr::null()) };
 }
 
+#[inline(always)]
 pub(crate) fn try_with<T>(action: impl FnOnce(&Core) -> T) -> Option<T> {
-    // The clone lets a simulated host run other runtimes from inside a call, to model a pause there.
-    CURRENT.with_borrow(Clone::clone).map(|core| action(&core))
+    // SAFETY: it is set only during a call of `Runtime::enter`, which borrows the core, and which this call is within.
+    unsafe { CURRENT.get().as_ref() }.map(action)
 }
 
+#[inline(always)]
 pub(crate) fn with<T>(action: impl FnOnce(&Core) -> T) -> T {
     try_with(action).expect("called outside a runtime")
 }
 
 /// Owns a set of tasks. Dropping it drops them, which closes their sockets.
 pub struct Runtime {
-    core: Rc<Core>,
+    core: Box<Core>,
 }
 
 impl Runtime {
@@ -76,18 +78,18 @@ impl Runtime {
             first_tick: OnceCell::new(),
             serial: Cell::new(0),
         };
-        Runtime { core: Rc::new(core) }
+        Runtime { core: Box::new(core) }
     }
 
     /// Runs `action` with this runtime as the thread's current one.
     pub fn enter<T>(&self, action: impl FnOnce() -> T) -> T {
-        struct Restore(Option<Rc<Core>>);
+        struct Restore(*const Core);
         impl Drop for Restore {
             fn drop(&mut self) {
-                CURRENT.set(self.0.take());
+                CURRENT.set(self.0);
             }
         }
-        let _restore = Restore(CURRENT.replace(Some(self.core.clone())));
+        let _restore = Restore(CURRENT.replace(&*self.core));
         action()
     }
 
@@ -132,6 +134,7 @@ impl Core {
         self.serial.replace(self.serial.get() + 1)
     }
 
+    #[inline(always)]
     fn deliver(&self, event: Event) {
         match event {
             Event::WakeHandle => self.wake_handle.notify(),

@@ -25,6 +25,16 @@ impl Scratch {
         self.0.borrow_mut().fill(|buffer| write(&mut Reply::new(buffer, protocol)))
     }
 
+    /// A bulk string, which is copied only once. `None` if it is very long.
+    #[inline]
+    pub fn bulk(&self, content: &[u8]) -> Option<Bytes> {
+        Some(
+            Reply::whole_bulk(content, |length| self.0.borrow_mut().allocate(length))?
+                .into_boxed_slice()
+                .into(),
+        )
+    }
+
     pub fn error(&self, message: impl Display) -> Bytes {
         self.encode(Protocol::Resp2, |reply| reply.error(message))
     }
@@ -54,19 +64,23 @@ impl Buffers {
         if self.buffer.capacity() > BUFFER_BYTES {
             return std::mem::take(self).buffer.into();
         }
-        let (length, mut copy) = (self.buffer.len(), Vec::new());
-        if PREPARED_BYTES.contains(&length) {
-            copy = std::mem::replace(&mut self.prepared, Vec::with_capacity(length));
-            prefetch(self.prepared.spare_capacity_mut());
-        }
-        if copy.capacity() != length {
-            // If the lengths are close, the allocator gives the same memory back.
-            drop(copy);
-            copy = Vec::with_capacity(length);
-        }
+        let mut copy = self.allocate(self.buffer.len());
         copy.extend_from_slice(&self.buffer);
         self.buffer.clear();
         copy
+    }
+
+    #[inline]
+    fn allocate(&mut self, length: usize) -> Vec<u8> {
+        if PREPARED_BYTES.contains(&length) {
+            let prepared = std::mem::replace(&mut self.prepared, Vec::with_capacity(length));
+            prefetch(self.prepared.spare_capacity_mut());
+            // If the lengths are only close, the allocator gives the same memory back.
+            if prepared.capacity() == length {
+                return prepared;
+            }
+        }
+        Vec::with_capacity(length)
     }
 }
 

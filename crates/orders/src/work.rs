@@ -131,7 +131,7 @@ impl Transaction {
 }
 
 impl Work {
-    #[inline]
+    #[inline(always)]
     pub fn key_count(&self) -> usize {
         match self {
             Work::Call(call) => call.key_count(),
@@ -169,7 +169,7 @@ impl Work {
     }
 
     /// Whether it names no key, and so can run in any slot.
-    #[inline]
+    #[inline(always)]
     pub fn is_keyless(&self) -> bool {
         match self {
             Work::Transaction(transaction) => transaction.keys.is_empty(),
@@ -200,7 +200,7 @@ impl Work {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn access(&self) -> Access {
         match self {
             Work::Call(call) => call.access(),

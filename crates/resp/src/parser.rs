@@ -189,10 +189,8 @@ impl Parser {
             (offset, left) = (end + 2, left - 1);
             if left == 0 {
                 self.state = State::Between;
-                return Ok(Some(Request {
-                    frame: input.split_to(offset).freeze(),
-                    spans: mem::take(&mut self.spans),
-                }));
+                let frame = if offset == input.len() { mem::take(input) } else { input.split_to(offset) };
+                return Ok(Some(Request { frame: frame.freeze(), spans: mem::take(&mut self.spans) }));
             }
         }
         self.state = State::Arguments { offset, left };

@@ -40,6 +40,7 @@ impl<'a> Reply<'a> {
     }
 
     /// Takes back everything written since `position`.
+    #[inline]
     pub fn rewind(&mut self, position: usize) {
         self.output.truncate(position);
     }
@@ -83,6 +84,18 @@ impl<'a> Reply<'a> {
         self.bulk_header(content.len());
         self.raw(content);
         self.raw(Reply::BULK_END);
+    }
+
+    /// A whole reply, in what `allocate` gives for its length. `None` from 100,000 bytes.
+    #[inline]
+    pub fn whole_bulk(content: &[u8], allocate: impl FnOnce(usize) -> Vec<u8>) -> Option<Vec<u8>> {
+        let (header, length) = short_header(b'$', content.len())?;
+        let mut reply = allocate(length + content.len() + Reply::BULK_END.len());
+        reply.extend_from_slice(&header);
+        reply.truncate(length);
+        reply.extend_from_slice(content);
+        reply.extend_from_slice(Reply::BULK_END);
+        Some(reply)
     }
 
     /// For a bulk string whose content, and then [`Self::BULK_END`], are sent from elsewhere.
@@ -150,7 +163,14 @@ impl<'a> Reply<'a> {
     }
 
     #[inline]
-    fn header(&mut self, kind: &[u8], number: impl itoa::Integer) {
+    fn header(&mut self, kind: &[u8], number: impl itoa::Integer + TryInto<usize>) {
+        if let Some((header, length)) =
+            number.try_into().ok().and_then(|number| short_header(kind[0], number))
+        {
+            let end = self.position() + length;
+            self.raw(&header);
+            return self.rewind(end);
+        }
         self.raw(kind);
         self.raw(itoa::Buffer::new().format(number).as_bytes());
         self.raw(b"\r\n");
@@ -167,5 +187,18 @@ impl<'a> Reply<'a> {
             }
         }
         self.raw(b"\r\n");
+    }
+}
+
+/// A header that fits in a word, and its length.
+#[inline]
+fn short_header(kind: u8, number: usize) -> Option<([u8; 8], usize)> {
+    let mut rest = (number < 100_000).then_some(number as u32)?;
+    let (mut word, mut length) = (u64::from(u16::from_le_bytes(*b"\r\n")), 3);
+    loop {
+        (word, length, rest) = (word << 8 | u64::from(b'0' + (rest % 10) as u8), length + 1, rest / 10);
+        if rest == 0 {
+            return Some(((word << 8 | u64::from(kind)).to_le_bytes(), length));
+        }
     }
 }

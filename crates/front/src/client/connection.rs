@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::rc::Rc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Waker};
 
 use bytes::Bytes;
 use tenure_commands::Call;
@@ -32,6 +32,14 @@ pub enum Port {
     AnyKey,
     /// As the any-key port, but with a map of one node, and no refusal closes a connection.
     Gateway,
+}
+
+#[derive(Clone, Copy)]
+pub enum Reading {
+    Freely,
+    AtMost(usize),
+    /// Bytes that are not to be parsed yet.
+    Ahead,
 }
 
 pub struct Connection {
@@ -174,6 +182,7 @@ impl Connection {
         self.output.borrow_mut().reserve(request_bytes, is_unsized)
     }
 
+    #[inline]
     pub fn owes_replies(&self) -> bool {
         !self.output.borrow().is_empty()
     }
@@ -230,6 +239,7 @@ impl Connection {
         (self.input.borrow().bytes(), self.output.borrow().bytes())
     }
 
+    #[inline]
     pub fn bytes(&self) -> usize {
         let buffers = self.input.borrow().bytes() + self.output.borrow().bytes();
         buffers + self.session.borrow().bytes() + self.refusals.borrow().bytes()
@@ -241,6 +251,7 @@ impl Connection {
         self.bytes() - output.bytes() + output.reply_bytes() + self.parked_bytes()
     }
 
+    #[inline]
     pub fn parked_bytes(&self) -> usize {
         let parked = self.parked.take();
         let bytes = parked.as_ref().map_or(0, |call| call.request().frame().len());
@@ -280,6 +291,7 @@ impl Connection {
         input.bytes() >= READ_AHEAD_BYTES && !input.has_ended() && self.output.borrow().socket_is_full()
     }
 
+    #[inline]
     pub fn is_finished(&self) -> bool {
         // Closing a socket that has unread bytes would reset it, and lose the replies that it still holds.
         matches!(self.life(), Life::Ending | Life::Closed)
@@ -287,25 +299,23 @@ impl Connection {
             && !(self.input.borrow().is_dropping() && self.is_readable())
     }
 
-    /// If not, the connection's task is woken when it is.
+    /// If not, it is visited when it is.
+    #[inline]
     pub fn is_readable(&self) -> bool {
-        self.poll(Stream::poll_readable)
+        self.stream.borrow().as_ref().is_some_and(Stream::is_readable)
+    }
+
+    pub fn on_readable(&self, call: impl Fn() + 'static) {
+        self.stream.borrow().as_ref().inspect(|stream| stream.on_readable(Some(Box::new(call))));
     }
 
     /// If not, the connection's task is woken when it is.
     pub fn is_writable(&self) -> bool {
-        self.poll(Stream::poll_writable)
+        let poll = |stream: &Stream| stream.poll_writable(&Context::from_waker(&self.waker.borrow()));
+        self.stream.borrow().as_ref().is_some_and(|stream| poll(stream).is_ready())
     }
 
-    fn poll(&self, poll: fn(&Stream, &Context<'_>) -> Poll<()>) -> bool {
-        let waker = self.waker.borrow();
-        self.stream
-            .borrow()
-            .as_ref()
-            .is_some_and(|stream| poll(stream, &Context::from_waker(&waker)).is_ready())
-    }
-
-    pub fn read(&self, arena: &mut Arena, most_bytes: Option<usize>) -> io::Result<()> {
+    pub fn read(&self, arena: &mut Arena, reading: Reading) -> io::Result<()> {
         let received = || self.input.borrow().received_bytes();
         let is_whole = self.input.borrow().bytes() == 0 && !self.awaits_hang_up();
         let (before, is_alone) = (received(), is_whole && !self.owes_replies());
@@ -313,10 +323,10 @@ impl Connection {
             // What comes now is another pipeline.
             self.refusals.borrow_mut().take_failed_watch();
         }
-        self.with_stream(|stream| match (self.takes_requests(), most_bytes) {
-            (true, None) => self.input.borrow_mut().read_from(stream, arena),
-            (true, Some(most_bytes)) => self.input.borrow_mut().read_some_from(stream, most_bytes),
-            (false, _) => self.input.borrow_mut().read_ahead_from(stream),
+        self.with_stream(|stream| match reading {
+            Reading::Freely => self.input.borrow_mut().read_from(stream, arena),
+            Reading::AtMost(most_bytes) => self.input.borrow_mut().read_some_from(stream, most_bytes),
+            Reading::Ahead => self.input.borrow_mut().read_ahead_from(stream),
         })?;
         if received() > before {
             self.burst.note_read(before, is_alone, is_whole, !self.is_readable());
@@ -359,6 +369,6 @@ impl Connection {
         self.refusals.take();
         self.overtaking.take();
         self.waker.borrow().wake_by_ref();
-        self.stream.take()
+        self.stream.take().inspect(|stream| stream.on_readable(None))
     }
 }

@@ -22,6 +22,8 @@ pub struct Input {
     ahead: VecDeque<BytesMut>,
     ahead_bytes: usize,
     parser: Parser,
+    /// Bytes have come since the parser last found no whole request.
+    may_hold_requests: bool,
     ended: bool,
     received_bytes: u64,
     /// What the client still sends is read only so that it can finish sending.
@@ -42,7 +44,7 @@ impl Input {
         self.ended
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn next_request(&mut self) -> Result<Option<Request>, ParseError> {
         self.parser.parse(&mut self.buffer)
     }
@@ -60,9 +62,16 @@ impl Input {
         *self = Input { is_dropping: true, ended: self.ended, ..Input::default() };
     }
 
-    /// Gives the parser the next piece of what was read ahead. False if there is none.
+    /// Whether only a read can bring another request.
+    #[inline]
+    pub fn is_used_up(&self) -> bool {
+        !self.may_hold_requests && !self.ended
+    }
+
+    /// Once the parser has found no whole request, gives it the next piece of what was read ahead. False if there is none.
     #[inline]
     pub fn catch_up(&mut self) -> bool {
+        self.may_hold_requests = !self.ahead.is_empty();
         let Some(piece) = self.ahead.pop_front() else { return false };
         self.ahead_bytes -= piece.len();
         self.buffer.extend_from_slice(&piece);
@@ -78,7 +87,7 @@ impl Input {
         let unfilled = self.ahead.pop_back_if(|piece| piece.len() < piece.capacity());
         let mut piece = unfilled.unwrap_or_else(|| BytesMut::with_capacity(CHUNK_BYTES));
         let count = stream.try_read(&mut piece)?;
-        self.ended = count == Some(0);
+        (self.may_hold_requests, self.ended) = (true, count == Some(0));
         if !self.is_dropping {
             self.ahead_bytes += count.unwrap_or(0);
             self.received_bytes += count.unwrap_or(0) as u64;
@@ -118,7 +127,7 @@ impl Input {
 
     fn note_read(&mut self, count: Option<usize>) {
         self.received_bytes += count.unwrap_or(0) as u64;
-        self.ended = count == Some(0);
+        (self.may_hold_requests, self.ended) = (true, count == Some(0));
     }
 
     /// What has arrived of the next request, and what is known of its size.
@@ -132,8 +141,11 @@ impl Input {
     }
 
     /// Before waiting on the client, which may take for ever.
+    #[inline]
     pub fn let_go_of_arena(&mut self) {
-        if self.buffer.len() <= CARRIED_BYTES {
+        if self.buffer.is_empty() {
+            self.buffer = BytesMut::new();
+        } else if self.buffer.len() <= CARRIED_BYTES {
             self.compact();
         }
     }

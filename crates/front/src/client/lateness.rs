@@ -50,7 +50,7 @@ impl Lateness {
     #[inline]
     pub fn note_request(&self, now: Instant, is_alone: bool, has_followers: bool) -> bool {
         let before = self.looked_at.replace(now);
-        if now - before >= SILENCE {
+        if now >= before + SILENCE {
             self.silent_since.set(before);
             self.doubted_until.set(now + AFTERMATH);
             self.wants_a_wait.set(true);

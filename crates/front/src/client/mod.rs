@@ -19,7 +19,7 @@ mod refusals;
 mod session;
 
 pub use clients::Clients;
-pub use connection::{Connection, Port};
+pub use connection::{Connection, Port, Reading};
 pub use lateness::BEFORE_ANY_TIME_OUT;
 pub use life::{Intake, LOOK, Life, Retirement, Timer};
 pub use map_life::LONGEST_MAP_LIFE;

@@ -86,6 +86,9 @@ impl Overtaking {
 
     #[inline]
     pub fn take_due(&mut self, first_awaited: Ticket) -> Option<Box<Operation>> {
+        if self.put_off.is_empty() {
+            return None;
+        }
         let read = self.put_off.remove(&first_awaited)?;
         let at = self.position(first_awaited).expect("it is unanswered");
         self.traces[at].is_void = false;

@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tenure_host::{Instant, next_turn, now, sleep};
+use tenure_host::{Instant, now, sleep};
 
 /// Time enough to have looked at every socket.
 const AFTERMATH: Duration = Duration::from_secs(1);
@@ -26,7 +26,6 @@ pub struct Pauses {
     last: Cell<Option<Pause>>,
     /// When the last pause began that this has noticed.
     noticed: Cell<Instant>,
-    events_are_stale: Cell<bool>,
 }
 
 impl Pauses {
@@ -51,25 +50,14 @@ impl Pauses {
         missed.map(|began| Pause { began, ended: now }).or(self.last.get())
     }
 
-    pub fn has_just_woken(&self) -> bool {
-        let now = now();
-        let Some(pause) = self.last(now).filter(|pause| now < pause.ended + AFTERMATH) else {
-            return false;
-        };
-        if self.noticed.replace(pause.began) != pause.began {
-            self.events_are_stale.set(true);
-        }
-        true
+    #[inline]
+    pub fn just_ended(&self, now: Instant) -> Option<Pause> {
+        self.last(now).filter(|pause| now < pause.ended + AFTERMATH)
     }
 
-    /// A pause in the middle of a turn leaves the front with what it knew of its sockets before.
-    pub fn events_are_stale(&self) -> bool {
-        self.has_just_woken() && self.events_are_stale.get()
-    }
-
-    pub async fn refresh_events(&self) {
-        if self.events_are_stale.take() {
-            next_turn().await;
-        }
+    /// True once for each pause. One in the middle of a turn leaves the front with what it knew of its sockets before.
+    #[inline]
+    pub fn is_news(&self, now: Instant) -> bool {
+        self.just_ended(now).is_some_and(|pause| self.noticed.replace(pause.began) != pause.began)
     }
 }

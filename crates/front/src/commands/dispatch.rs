@@ -17,19 +17,22 @@ use crate::replies;
 use crate::state::Front;
 use tenure_orders::OPERATION_BYTES;
 
-/// Sees that the request gets exactly one reply.
-#[inline]
-pub fn dispatch(front: &Rc<Front>, connection: &Rc<Connection>, request: Result<Request, ParseError>) {
-    let request = match request {
-        Ok(request) => request,
-        Err(error) => {
-            reject(front, connection, error);
-            if error.is_fatal() {
-                front.clients.end(connection);
-            }
-            return;
-        }
-    };
+#[cold]
+pub fn reject_malformed(front: &Front, connection: &Rc<Connection>, error: ParseError) {
+    reject(front, connection, error);
+    if error.is_fatal() {
+        front.clients.end(connection);
+    }
+}
+
+#[inline(never)]
+pub fn run_parked(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
+    run(front, connection, call);
+}
+
+/// Sees that the request gets exactly one reply. All that leads to its operation is inlined, so that it is moved only once.
+#[inline(always)]
+pub fn dispatch(front: &Rc<Front>, connection: &Rc<Connection>, request: Request) {
     // A web page can make a browser post to this port, with commands in the body.
     if request.argument(0).eq_ignore_ascii_case(b"host:") {
         return front.clients.end(connection);
@@ -41,8 +44,8 @@ pub fn dispatch(front: &Rc<Front>, connection: &Rc<Connection>, request: Result<
     }
 }
 
-#[inline]
-pub fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
+#[inline(always)]
+fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
     use ServerCommand::{Auth, Discard, Exec, Hello, Peer, Quit, Reset};
     let (logged_in, is_queueing) = {
         let session = connection.session.borrow();
@@ -68,6 +71,7 @@ pub fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
     }
 }
 
+#[inline(never)]
 fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: ServerCommand, call: Call) {
     use ServerCommand::*;
     let request = call.request();

@@ -17,17 +17,21 @@ use crate::{replies, routing};
 use tenure_orders::OPERATION_BYTES;
 use tenure_orders::{Question, Work};
 
-#[inline]
+#[inline(always)]
 pub fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
     match call.slot() {
-        Ok(slot) => admit(front, connection, slot, call.request().frame().len(), Work::Call(call)),
+        Ok(slot) => take_on(front, connection, slot, call.request().frame().len(), Work::Call(call)),
         Err(rejection) => replies::answer_now(front, connection, front.encode_error(rejection)),
     }
 }
 
 /// Redirects the client, or takes the work on. Work that is taken on follows its partition wherever that goes.
-#[inline]
 pub fn admit(front: &Rc<Front>, connection: &Rc<Connection>, slot: u16, request_bytes: usize, work: Work) {
+    take_on(front, connection, slot, request_bytes, work);
+}
+
+#[inline(always)]
+fn take_on(front: &Rc<Front>, connection: &Rc<Connection>, slot: u16, request_bytes: usize, work: Work) {
     let may_share = matches!(&work, Work::Call(call) if is_worth_sharing(front, slot, call))
         && connection.refusals.borrow().open_writes == 0;
     // A question orders its reads only against the session that it is asked in. So one is shared between
@@ -62,7 +66,7 @@ pub fn admit(front: &Rc<Front>, connection: &Rc<Connection>, slot: u16, request_
 }
 
 /// Why the request that has just been read cannot be taken on, if it cannot.
-#[inline]
+#[inline(always)]
 pub fn refusal(
     front: &Front,
     connection: &Connection,
@@ -79,6 +83,19 @@ pub fn refusal(
     if connection.refusals.borrow().is_empty() && !is_stale || work.is_keyless() {
         return redirection;
     }
+    refusal_in_order(front, connection, (slot, ticket), redirection, is_write, is_stale)
+}
+
+/// For a connection that has been refused something before, or has given up.
+#[cold]
+fn refusal_in_order(
+    front: &Front,
+    connection: &Connection,
+    (slot, ticket): (u16, Ticket),
+    redirection: Option<Bytes>,
+    is_write: bool,
+    is_stale: bool,
+) -> Option<Bytes> {
     let refusals = connection.refusals.borrow();
     match refusals.inherited_by(slot, ticket) {
         // Clients follow `MOVED` at once, and so would overtake a request that waits to be tried again.
@@ -162,7 +179,7 @@ pub fn is_refusal(error: &[u8]) -> bool {
 }
 
 /// The refusal, usually `MOVED`, if this client should take the slot's requests elsewhere.
-#[inline]
+#[inline(always)]
 fn redirection(front: &Front, connection: &Connection, slot: u16, work: &Work) -> Option<Bytes> {
     front.heat.note_visit();
     if connection.port != Port::Cluster {

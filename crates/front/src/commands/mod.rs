@@ -21,4 +21,4 @@ mod watch;
 
 pub use access::log_out;
 pub use cluster::{announcement, is_in_map};
-pub use dispatch::{dispatch, run};
+pub use dispatch::{dispatch, reject_malformed, run_parked};

@@ -15,7 +15,7 @@ use tenure_orders::Work;
 const MAP_FETCH: Duration = Duration::from_secs(1);
 
 /// For a request that has just been read, and has no place for its reply yet.
-#[inline]
+#[inline(always)]
 pub fn note(connection: &Connection, slot: u16, work: &Work) {
     let session = connection.session.borrow();
     let (has_more, burst) =

@@ -91,7 +91,7 @@ pub async fn vouch(front: &Front, channel: &Channel) -> Result<Infallible, Failu
         while front.is_waking() {
             front.waking.judged.notified().await;
         }
-        let are_ages_known = is_time_known && !front.clients.pauses.has_just_woken();
+        let are_ages_known = is_time_known && front.clients.pauses.just_ended(tenure_host::now()).is_none();
         let is_wanted = |write: &Operation| {
             if let Some(client) = write.client().filter(|client| !are_ages_known && client.has_hung_up()) {
                 client.lateness.take_for_given_up();

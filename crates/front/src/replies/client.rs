@@ -56,7 +56,8 @@ pub fn charge(front: &Front, connection: &Connection, bytes: usize) {
     let clients = &front.clients;
     clients.buffered_bytes.update(|all| all + bytes - connection.charged.replace(bytes));
     clients.note_replies(connection);
-    if clients.buffered_bytes.get() > most_buffered_bytes(front) {
+    let all = clients.buffered_bytes.get();
+    if all > clients.most_bytes / 2 && all > most_buffered_bytes(front) {
         shed(front);
     }
 }

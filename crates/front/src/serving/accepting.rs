@@ -7,7 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use tenure_host::{Listener, Stream, next_turn, sleep, sleep_until, spawn};
+use tenure_host::{Listener, Stream, next_turn, prefetch, sleep, sleep_until, spawn};
 
 use super::overflow::turn_away;
 use super::{anonymous, backlog, late, overflow, retiring};
@@ -48,17 +48,24 @@ pub async fn accept(front: &Rc<Front>, listener: Listener, port: Port) {
             let connection = Connection::new(id + front.config.thread as u64, stream, address, port, flight);
             let connection = Rc::new(connection);
             front.clients.connections.borrow_mut().insert(connection.id, connection.clone());
-            spawn(pass_on_events(front.clone(), connection));
+            spawn(attend(front.clone(), connection));
         }
         next_turn().await;
     }
 }
 
-/// And runs the connection's timers.
-async fn pass_on_events(front: Rc<Front>, connection: Rc<Connection>) {
+/// Runs the connection's timers, and tells when its socket takes more.
+async fn attend(front: Rc<Front>, connection: Rc<Connection>) {
     commands::log_out(&front, &connection);
     // By then it is known whether the client has already hung up.
     next_turn().await;
+    let weak = (Rc::downgrade(&front), Rc::downgrade(&connection));
+    connection.on_readable(move || {
+        if let Some((front, connection)) = weak.0.upgrade().zip(weak.1.upgrade()) {
+            prefetch(&*connection);
+            front.clients.want_visit(&connection);
+        }
+    });
     let mut alarm = None;
     poll_fn(|context| {
         connection.waker.borrow_mut().clone_from(context.waker());

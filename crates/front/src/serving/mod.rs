@@ -2,7 +2,7 @@
 //!
 //! Three tasks do the work for all of a front's connections: one visits those that have something to read, in
 //! rotation, one does so for new ones, and one writes at the end of each turn.
-//! A connection's own task only passes on its socket's events and runs its timers.
+//! A connection's own task only runs its timers, and waits for a full socket.
 //! So a turn's length is bounded however many clients are busy, and none of them can starve another.
 
 mod accepting;

@@ -11,7 +11,7 @@ use tenure_orders::OPERATION_BYTES;
 use tenure_orders::gauge::{Size, TINY_BYTES};
 use tenure_resp::Limits;
 
-use crate::client::{Connection, Pace};
+use crate::client::{Connection, Pace, Reading};
 
 use crate::replies::charge;
 use crate::state::Front;
@@ -24,28 +24,21 @@ const LOOK: Duration = Duration::from_millis(100);
 /// A client keeps up if it would be done within this many looks.
 const LOOKS_TO_FINISH: u64 = 32;
 
-pub(super) enum Reading {
-    Freely,
-    AtMost(usize),
-    /// The connection is visited again when it has room.
-    Later,
-}
-
-/// For a connection that has no whole request left.
+/// For a connection that has no whole request left. `None`: it is visited again when it has room.
 #[inline]
-pub(super) fn how_to_read(front: &Rc<Front>, connection: &Rc<Connection>) -> Reading {
+pub(super) fn how_to_read(front: &Rc<Front>, connection: &Rc<Connection>) -> Option<Reading> {
     let (clients, pacing) = (&front.clients, &connection.pacing);
     if pacing.awaits_pass.get() {
-        Reading::Later
+        None
     } else if clients.bytes() < EASY_BYTES && pacing.pass.borrow().is_none() || pacing.sending.is_slow() {
-        Reading::Freely
+        Some(Reading::Freely)
     } else {
         how_to_read_with_care(front, connection)
     }
 }
 
 #[inline(never)]
-fn how_to_read_with_care(front: &Rc<Front>, connection: &Rc<Connection>) -> Reading {
+fn how_to_read_with_care(front: &Rc<Front>, connection: &Rc<Connection>) -> Option<Reading> {
     let (requests, mut pass) = (&front.clients.flight.requests, connection.pacing.pass.borrow_mut());
     let (held, outlook) = connection.input.borrow().outlook();
     let queued = connection.session.borrow().bytes();
@@ -59,18 +52,18 @@ fn how_to_read_with_care(front: &Rc<Front>, connection: &Rc<Connection>) -> Read
     pass.take_if(|pass| Size::of(pass.bytes()) != Size::of(wanted));
     match &mut *pass {
         Some(pass) => pass.grow_to(wanted),
-        None if !has_begun && !requests.is_crowded() => return Reading::Freely,
+        None if !has_begun && !requests.is_crowded() => return Some(Reading::Freely),
         None => *pass = requests.try_reserve(wanted),
     }
     if pass.is_none() {
         connection.pacing.awaits_pass.set(true);
         connection.input.borrow_mut().compact();
         spawn(await_pass(front.clone(), connection.clone(), wanted));
-        return Reading::Later;
+        return None;
     }
     // What follows the request has no room yet.
     let missing = if has_begun { outlook.least_bytes - held } else { 0 };
-    Reading::AtMost(missing.max(held / 8) + GLIMPSE_BYTES)
+    Some(Reading::AtMost(missing.max(held / 8) + GLIMPSE_BYTES))
 }
 
 async fn await_pass(front: Rc<Front>, connection: Rc<Connection>, bytes: usize) {

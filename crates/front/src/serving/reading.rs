@@ -1,120 +1,151 @@
 //! Reading requests from the connections that have some, in rotation.
+//!
+//! A visit has two stages, and a group of connections takes each together: first the system calls, then the requests. The
+//! kernel's code and ours would otherwise push each other out of the processor's caches for every request.
 
 use std::rc::Rc;
 
-use tenure_host::{TimeSlice, hooks, next_turn};
+use tenure_host::{TimeSlice, hooks, latest_reading, next_turn, now};
+use tenure_orders::OPERATION_BYTES;
 
-use super::pacing::{self, Reading};
-use super::{backlog, late};
-use crate::client::Connection;
+use super::{backlog, late, pacing};
+use crate::client::{Connection, Reading};
 use crate::commands;
 use crate::replies::charge;
 use crate::state::Front;
-use tenure_orders::OPERATION_BYTES;
 
 const REQUESTS_PER_VISIT: usize = 128;
-/// A few hundred microseconds' work, after which the pool's replies get their chance.
-const REQUESTS_PER_TURN: usize = 128;
+/// About a millisecond's work, after which the pool's replies get their chance.
+const REQUESTS_PER_TURN: usize = 512;
 /// Moving this many bytes costs about as much as a request does.
 const BYTES_PER_REQUEST: usize = 4 << 10;
+/// And a visit's system calls as much as this many.
+const REQUESTS_PER_SOCKET: usize = 3;
+/// For each rotation. A new connection's read may be a TLS handshake.
+const GROUP_CONNECTIONS: [usize; 2] = [64, 1];
+/// What has been received is charged only in the second stage.
+const GROUP_BYTES: usize = 32 << 10;
+
 pub async fn read_requests(front: Rc<Front>, rotation: usize) {
-    let (clients, rotation) = (&front.clients, &front.clients.rotations[rotation]);
-    let (mut effort, time_slice) = (0, TimeSlice::default());
+    let (clients, most_connections) = (&front.clients, GROUP_CONNECTIONS[rotation]);
+    let rotation = &clients.rotations[rotation];
+    let (mut group, mut effort, time_slice) = (Vec::new(), 0, TimeSlice::default());
+    let next = || rotation.to_visit.borrow_mut().pop_front();
+    let per_turn = std::env::var("K_TURN").map_or(REQUESTS_PER_TURN, |it| it.parse().unwrap());
     loop {
-        let next = rotation.to_visit.borrow_mut().pop_front();
-        let Some(connection) = next else {
-            rotation.visit_wanted.notified().await;
-            continue;
-        };
+        rotation.visit_wanted.until(|| !rotation.to_visit.borrow().is_empty()).await;
         if time_slice.is_over() {
             time_slice.next().await;
         }
-        clients.pauses.refresh_events().await;
-        connection.awaits_visit.set(false);
-        let before = clients.bytes();
-        let requests = visit(&front, &connection, &time_slice);
-        if requests > 0 {
-            connection.output.borrow_mut().end_burst();
+        let mut bytes = 0;
+        while group.len() < most_connections
+            && bytes < GROUP_BYTES
+            && let Some(connection) = next()
+        {
+            receive(&front, &connection);
+            bytes += connection.input.borrow().bytes();
+            group.push(connection);
         }
-        backlog::check(&front, &connection);
-        charge(&front, &connection, connection.buffered_bytes());
-        effort += requests.max(1)
-            + clients.bytes().saturating_sub(before + requests * OPERATION_BYTES) / BYTES_PER_REQUEST;
-        if effort >= REQUESTS_PER_TURN {
-            effort = 0;
-            next_turn().await;
+        // S20: bytes that were read after a pause wait for the hang-ups that came with them.
+        now();
+        for connection in group.drain(..) {
+            if time_slice.seems_over() {
+                time_slice.next().await;
+            }
+            while clients.pauses.is_news(latest_reading()) {
+                next_turn().await;
+            }
+            connection.awaits_visit.set(false);
+            let before = clients.bytes();
+            let requests = take_requests(&front, &connection, &time_slice);
+            if requests > 0 {
+                connection.output.borrow_mut().end_burst();
+            }
+            backlog::check(&front, &connection);
+            charge(&front, &connection, connection.buffered_bytes());
+            let bytes = clients.bytes().saturating_sub(before + requests * OPERATION_BYTES);
+            effort += REQUESTS_PER_SOCKET + requests + bytes / BYTES_PER_REQUEST;
+            if effort >= per_turn {
+                effort = 0;
+                next_turn().await;
+            }
         }
     }
 }
 
-/// Takes a fair share of one connection's requests, with at most one read, and sees that it is visited again
-/// when there is a reason. Returns how many it took.
-fn visit(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &TimeSlice) -> usize {
+/// Makes at most one read.
+fn receive(front: &Rc<Front>, connection: &Rc<Connection>) {
+    let reading = if !connection.is_readable() {
+        None
+    } else if !connection.takes_requests() {
+        should_read_ahead(front, connection).then_some(Reading::Ahead)
+    } else if connection.input.borrow().is_used_up() {
+        pacing::how_to_read(front, connection)
+    } else {
+        None
+    };
+    if reading.is_some_and(|reading| connection.read(&mut front.clients.arena.borrow_mut(), reading).is_err())
+    {
+        front.clients.close(connection);
+    }
+}
+
+fn should_read_ahead(front: &Front, connection: &Connection) -> bool {
     let clients = &front.clients;
-    if clients.pauses.has_just_woken() && connection.has_hung_up() {
+    let seeks_hang_up = || connection.awaits_hang_up() && clients.bytes() < clients.most_bytes / 4;
+    connection.should_read_ahead(|| front.is_waking() || seeks_hang_up())
+}
+
+/// Takes a fair share of one connection's requests, and sees that it is visited again when there is a reason. Returns how
+/// many it took.
+fn take_requests(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &TimeSlice) -> usize {
+    let clients = &front.clients;
+    if clients.pauses.just_ended(latest_reading()).is_some() && connection.has_hung_up() {
         hooks::probe("front: dropped the requests of a client that gave up during a pause");
         clients.close(connection);
         return 0;
     }
-    let (mut taken, mut has_read) = (0, false);
-    while taken < REQUESTS_PER_VISIT {
-        let mut most_bytes = None;
-        if connection.takes_requests() {
-            if let Some(call) = connection.parked.take() {
-                if !late::holds(front, connection, call.request()) {
-                    commands::run(front, connection, *call);
-                }
-                pacing::end_request(connection);
-                continue;
-            }
-            if let Some(request) = connection.next_request().transpose() {
-                front.counters.commands.add();
-                if !request.as_ref().is_ok_and(|request| late::holds(front, connection, request)) {
-                    commands::dispatch(front, connection, request);
-                }
-                pacing::end_request(connection);
-                taken += 1;
-                if time_slice.seems_over() {
-                    break;
-                }
-                continue;
-            }
-            if connection.input.borrow_mut().catch_up() {
-                break;
-            }
-            if connection.input.borrow().has_ended() {
-                clients.end(connection);
-                return taken;
-            }
-            if connection.is_readable() {
-                match pacing::how_to_read(front, connection) {
-                    Reading::Freely => {}
-                    Reading::AtMost(bytes) => most_bytes = Some(bytes),
-                    Reading::Later => return taken,
-                }
-            }
-        } else {
+    let mut taken = 0;
+    loop {
+        if !connection.takes_requests() {
             connection.paused.set(true);
-            let seeks_hang_up = || connection.awaits_hang_up() && clients.bytes() < clients.most_bytes / 4;
-            if !connection.should_read_ahead(|| front.is_waking() || seeks_hang_up()) {
-                return taken;
+            if should_read_ahead(front, connection) {
+                await_bytes(front, connection);
             }
-        }
-        if !connection.is_readable() {
-            pacing::rest(connection);
             return taken;
+        } else if let Some(call) = connection.parked.take() {
+            if !late::holds(front, connection, call.request()) {
+                commands::run_parked(front, connection, *call);
+            }
+            pacing::end_request(connection);
+            continue;
         }
-        if std::mem::replace(&mut has_read, true) {
-            break;
+        match connection.next_request() {
+            Ok(Some(request)) if late::holds(front, connection, &request) => {}
+            Ok(Some(request)) => commands::dispatch(front, connection, request),
+            Ok(None) => break,
+            Err(error) => commands::reject_malformed(front, connection, error),
         }
-        if connection.read(&mut clients.arena.borrow_mut(), most_bytes).is_err() {
-            clients.close(connection);
+        front.counters.commands.add();
+        pacing::end_request(connection);
+        taken += 1;
+        let has_more = connection.input.borrow().bytes() > 0;
+        if has_more && (taken == REQUESTS_PER_VISIT || time_slice.seems_over()) {
+            clients.want_visit(connection);
             return taken;
-        }
-        if clients.pauses.events_are_stale() {
-            break;
         }
     }
-    clients.want_visit(connection);
+    if connection.input.borrow_mut().catch_up() {
+        clients.want_visit(connection);
+    } else if connection.input.borrow().has_ended() {
+        clients.end(connection);
+    } else if !connection.pacing.awaits_pass.get() {
+        await_bytes(front, connection);
+    }
     taken
+}
+
+#[inline]
+fn await_bytes(front: &Front, connection: &Rc<Connection>) {
+    if connection.is_readable() { front.clients.want_visit(connection) } else { pacing::rest(connection) }
 }

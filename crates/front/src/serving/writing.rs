@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::select;
-use tenure_host::{Instant, TimeSlice, end_of_turn, now, sleep_until};
+use tenure_host::{Instant, TimeSlice, end_of_turn, latest_reading, now, sleep_until};
 
 use super::backlog;
 use crate::client::Connection;
@@ -19,6 +19,8 @@ use crate::state::Front;
 
 /// About a turn: a read from the pool is waited for, and a sync is not.
 const LINGER: Duration = Duration::from_micros(100);
+/// After this much the clock is read, so that the time slice sees it.
+const LONG_WRITE_BYTES: usize = 16 << 10;
 
 pub(super) async fn write_replies(front: Rc<Front>) {
     let clients = &front.clients;
@@ -33,10 +35,13 @@ pub(super) async fn write_replies(front: Rc<Front>) {
         // The second goes behind the turn's frames, so that the pool works on those while clients are written to.
         end_of_turn().await;
         end_of_turn().await;
-        let now = now();
+        if time_slice.is_over() {
+            time_slice.next().await;
+        }
+        let now = latest_reading();
         std::mem::swap(&mut batch, &mut clients.to_write.borrow_mut());
         for connection in batch.drain(..) {
-            if time_slice.is_over() {
+            if time_slice.seems_over() {
                 time_slice.next().await;
             }
             connection.awaits_write.set(false);
@@ -52,7 +57,7 @@ pub(super) async fn write_replies(front: Rc<Front>) {
                 if now < *deadline {
                     break;
                 }
-                if time_slice.is_over() {
+                if time_slice.seems_over() {
                     time_slice.next().await;
                 }
                 write(&front, connection);
@@ -72,7 +77,12 @@ fn write(front: &Rc<Front>, connection: &Rc<Connection>) {
     if connection.withholds_replies() {
         return;
     }
-    if connection.write().is_err() || connection.is_finished() {
+    let is_long = connection.output.borrow().ready_bytes() >= LONG_WRITE_BYTES;
+    let outcome = connection.write();
+    if is_long {
+        now();
+    }
+    if outcome.is_err() || connection.is_finished() {
         clients.close(connection);
         return;
     }
