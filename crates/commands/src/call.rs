@@ -113,6 +113,11 @@ impl Call {
         &self.request
     }
 
+    #[inline]
+    pub fn is_get(&self) -> bool {
+        find_command(b"get").is_some_and(|get| std::ptr::eq(self.command, get))
+    }
+
     /// `None` for a keyed command.
     #[inline]
     pub fn server_command(&self) -> Option<ServerCommand> {

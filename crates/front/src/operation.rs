@@ -3,9 +3,9 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tenure_host::{Instant, Signal, prefetch};
+use tenure_host::{Instant, Signal};
 use tenure_orders::gauge::Charge;
-use tenure_orders::{Answer, Made, Order, Ordered, Work};
+use tenure_orders::{Answer, Made, Order, Ordered};
 
 use crate::channel::numbers::Number;
 use crate::client::{Connection, Ticket};
@@ -102,13 +102,5 @@ impl Ordered for Operation {
     #[inline]
     fn is_abandoned(&self) -> bool {
         matches!(&self.origin, Origin::Client(connection, _) if connection.is_closed())
-    }
-
-    #[inline]
-    fn prefetch(&self) {
-        if let (Origin::Client(connection, ticket), Work::Call(call)) = (&self.origin, &self.order.work) {
-            connection.prefetch_place(*ticket);
-            prefetch(&call.request().frame()[0]);
-        }
     }
 }

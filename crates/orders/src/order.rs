@@ -79,8 +79,6 @@ pub trait Ordered: 'static {
     fn made_mut(&mut self) -> &mut Made;
     /// Whether its client's connection has closed.
     fn is_abandoned(&self) -> bool;
-    /// A hint that it will soon be answered.
-    fn prefetch(&self);
 }
 
 pub struct Answered<O> {

@@ -49,7 +49,7 @@ pub struct Remote {
 }
 
 impl Remote {
-    #[inline]
+    #[inline(never)]
     pub fn answer(&self, answer: Answer, charge: Option<ReplyCharge>) {
         let caller = &self.caller;
         if !caller.is_open() {

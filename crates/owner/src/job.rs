@@ -6,9 +6,9 @@ use std::rc::{Rc, Weak};
 use bytes::{Bytes, BytesMut};
 use tenure_commands::{Access, STRING};
 use tenure_host::{prefetch, spawn};
-use tenure_orders::{Answer, Answered, Made, Order, Ordered, Step, Work};
+use tenure_orders::{Answer, Answered, Listing, Made, Order, Ordered, Step, Work};
 use tenure_resp::Reply;
-use tenure_store::{BUDGET_BYTES, Keys, Outcome, Receipt, Refusal, Sending};
+use tenure_store::{BUDGET_BYTES, Entry, Keys, Operation, Outcome, Receipt, Refusal, Sending};
 
 use crate::caller::{Remote, ShutOut};
 use crate::execution::{Progress, execute};
@@ -61,13 +61,18 @@ impl<N: Neighbour> Owner<N> {
     #[inline]
     pub(crate) fn submit(self: &Rc<Self>, source: Source<N>) {
         if let Work::Listing(listing) = source.order().work {
-            return spawn(self.clone().list(source, listing));
+            return self.start_listing(source, listing);
         }
         self.store.submit(source.order().partition, Job { owner: Rc::downgrade(self), source });
     }
 
+    #[cold]
+    fn start_listing(self: &Rc<Self>, source: Source<N>, listing: Listing) {
+        spawn(self.clone().list(source, listing));
+    }
+
     /// S16: not if it could overtake an order that will be sent again, or its front may have given up on it.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn may_run(&self, source: &Source<N>) -> bool {
         let has_permit = !matches!(source, Source::Caller(remote) if !self.fences.honours(remote));
         has_permit && !self.shut_out_of(source).includes(source.order())
@@ -81,8 +86,12 @@ impl<N: Neighbour> Owner<N> {
         }
     }
 
-    #[inline]
-    pub(crate) fn answer(&self, mut source: Source<N>, answer: Answer) {
+    pub(crate) fn answer(&self, source: Source<N>, answer: Answer) {
+        self.hand_on(source, answer);
+    }
+
+    #[inline(always)]
+    fn hand_on(&self, mut source: Source<N>, answer: Answer) {
         let counted_bytes = match (&answer, std::mem::take(&mut source.made_mut().counted_bytes)) {
             (Answer::Reply(reply), 0) => self.replies.count(reply.len()),
             (Answer::Reply(_), counted_bytes) => counted_bytes,
@@ -91,10 +100,9 @@ impl<N: Neighbour> Owner<N> {
                 counted_bytes
             }
         };
-        let charge = self.replies.charge_for(counted_bytes);
         match source {
-            Source::Neighbour(ordered) => self.answer_neighbour(Answered { ordered, answer }, charge),
-            Source::Caller(remote) => remote.answer(answer, charge),
+            Source::Neighbour(ordered) => self.answer_neighbour(Answered { ordered, answer }, counted_bytes),
+            Source::Caller(remote) => remote.answer(answer, self.replies.charge_for(counted_bytes)),
         }
     }
 
@@ -111,8 +119,8 @@ impl<N: Neighbour> Owner<N> {
     }
 }
 
-impl<N: Neighbour> tenure_store::Operation for Job<N> {
-    #[inline]
+impl<N: Neighbour> Operation for Job<N> {
+    #[inline(always)]
     fn key_count(&self) -> usize {
         self.source.order().work.key_count()
     }
@@ -122,7 +130,7 @@ impl<N: Neighbour> tenure_store::Operation for Job<N> {
         self.source.order().work.key(key)
     }
 
-    #[inline]
+    #[inline(always)]
     fn access(&self) -> tenure_store::Access {
         match self.source.order().work.access() {
             Access::Read => tenure_store::Access::Read,
@@ -140,6 +148,7 @@ impl<N: Neighbour> tenure_store::Operation for Job<N> {
         self.source.order().work.needs_value(key)
     }
 
+    #[inline(always)]
     fn session(&self) -> u64 {
         self.source.order().session
     }
@@ -161,11 +170,20 @@ impl<N: Neighbour> tenure_store::Operation for Job<N> {
         }
     }
 
-    #[inline]
-    fn prefetch_further(&self) {
-        if let Source::Neighbour(ordered) = &self.source {
-            ordered.prefetch();
+    #[inline(always)]
+    fn echo(&mut self, entry: Entry<'_>) -> bool {
+        if entry.kind == STRING
+            && matches!(&self.source.order().work, Work::Call(call) if call.is_get())
+            && self.source.made().reply.is_none()
+            && let Some(owner) = self.owner.upgrade().filter(|owner| owner.may_run(&self.source))
+            && let Some(reply) = owner.scratch.bulk(entry.value)
+        {
+            let made = self.source.made_mut();
+            (made.counted_bytes, made.has_succeeded) = (owner.replies.count(reply.len()), true);
+            made.reply = Some(reply);
+            return true;
         }
+        false
     }
 
     fn execute(&mut self, keys: &mut Keys<'_>) {
@@ -184,7 +202,7 @@ impl<N: Neighbour> tenure_store::Operation for Job<N> {
         let reply = if is_abandoned && !order.writes() {
             Bytes::new()
         } else if let Some((STRING, value)) = keys.share()
-            && matches!((source, &order.work), (Source::Neighbour(_), Work::Call(call)) if call.command().name == "get")
+            && matches!((source, &order.work), (Source::Neighbour(_), Work::Call(call)) if call.is_get())
         {
             owner
                 .scratch
@@ -208,15 +226,18 @@ impl<N: Neighbour> tenure_store::Operation for Job<N> {
         self.source.made().counted_bytes as usize
     }
 
-    #[inline]
+    #[inline(always)]
     fn forget_reply(&mut self) {
+        if self.source.made().reply.is_none() {
+            return;
+        }
         let Made { counted_bytes, .. } = std::mem::take(self.source.made_mut());
         if counted_bytes > 0 {
             drop(self.owner.upgrade().map(|owner| owner.replies.charge_for(counted_bytes)));
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn sending(&self) -> Option<Sending> {
         let order = self.source.order();
         // A tool's own sender wins, since the tool may send the write again by another way.
@@ -250,16 +271,23 @@ impl<N: Neighbour> tenure_store::Operation for Job<N> {
         *self.source.made_mut() = owner.made(reply, None);
     }
 
-    #[inline]
+    #[inline(always)]
     fn finish(mut self, outcome: Outcome) {
         let Some(owner) = self.owner.upgrade() else { return };
-        let answer = match (outcome, self.source.made_mut().reply.take()) {
-            (Outcome::Done, Some(reply)) => {
-                return owner.answer(self.source, Answer::Reply(reply));
-            }
-            (Outcome::Done | Outcome::NotOwner, _) => Answer::Returned,
-            (Outcome::Refused(refusal), _) => owner.answer_to(&refusal),
-            (Outcome::Unknown, _) => Answer::Unknown,
+        match self.source.made_mut().reply.take_if(|_| matches!(outcome, Outcome::Done)) {
+            Some(reply) => owner.hand_on(self.source, Answer::Reply(reply)),
+            None => self.finish_without_reply(&owner, outcome),
+        }
+    }
+}
+
+impl<N: Neighbour> Job<N> {
+    #[cold]
+    fn finish_without_reply(mut self, owner: &Owner<N>, outcome: Outcome) {
+        let answer = match outcome {
+            Outcome::Done | Outcome::NotOwner => Answer::Returned,
+            Outcome::Refused(refusal) => owner.answer_to(&refusal),
+            Outcome::Unknown => Answer::Unknown,
         };
         self.forget_reply();
         owner.answer(self.source, answer);

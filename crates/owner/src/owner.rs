@@ -7,14 +7,14 @@ use std::time::Duration;
 use tenure_host::{Signal, TimeSlice, spawn};
 use tenure_orders::gauge::Gauge;
 use tenure_orders::{Answer, Answered, Layout, Order, Ordered, PartitionId, Scratch};
-use tenure_store::Store;
+use tenure_store::{Length, Store};
 
 use crate::caller::ShutOut;
 use crate::fence::Fences;
 use crate::job::{Job, Source};
 use crate::overtaking::Waiting;
 use crate::recent_writes::RecentWrites;
-use crate::replies::{Replies, ReplyCharge};
+use crate::replies::Replies;
 
 /// For each size of request.
 const ORDER_BYTES: [usize; 3] = [16 << 20, 8 << 20, 32 << 20];
@@ -56,7 +56,8 @@ pub struct Owner<N: Neighbour> {
     /// The rest is for the neighbour.
     pub(crate) shut_out: ShutOut,
     answers: RefCell<Vec<Answered<N::Ordered>>>,
-    charges: RefCell<Vec<ReplyCharge>>,
+    /// What is counted for those, for each [`Length`].
+    answered_bytes: [Cell<usize>; 2],
     has_answers: Signal,
     owes_answers: Cell<bool>,
 }
@@ -76,7 +77,7 @@ impl<N: Neighbour> Owner<N> {
             receiving: TimeSlice::default(),
             shut_out: ShutOut::default(),
             answers: RefCell::default(),
-            charges: RefCell::default(),
+            answered_bytes: Default::default(),
             has_answers: Signal::default(),
             owes_answers: Cell::new(false),
             store,
@@ -110,10 +111,12 @@ impl<N: Neighbour> Owner<N> {
         self.replies.note_draining(bytes);
     }
 
-    #[inline]
-    pub(crate) fn answer_neighbour(&self, answered: Answered<N::Ordered>, charge: Option<ReplyCharge>) {
+    #[inline(always)]
+    pub(crate) fn answer_neighbour(&self, answered: Answered<N::Ordered>, counted_bytes: u32) {
         self.answers.borrow_mut().push(answered);
-        self.charges.borrow_mut().extend(charge);
+        if let Some(length) = Length::of(counted_bytes as usize) {
+            self.answered_bytes[length as usize].update(|bytes| bytes + counted_bytes as usize);
+        }
         if !self.owes_answers.replace(true) {
             self.has_answers.notify();
         }
@@ -125,7 +128,7 @@ impl<N: Neighbour> Owner<N> {
             self.has_answers.until(|| self.owes_answers.take()).await;
             std::mem::swap(&mut batch, &mut self.answers.borrow_mut());
             // The neighbour counts them from here on.
-            self.charges.borrow_mut().clear();
+            self.replies.release(self.answered_bytes.each_ref().map(Cell::take));
             self.neighbour.settle(&mut batch);
         }
     }

@@ -34,7 +34,7 @@ impl Replies {
         self.made_bytes[0].get() + self.made_bytes[1].get()
     }
 
-    /// Returns what it has counted, which is nothing for a free reply. That must become a [`Replies::charge_for`].
+    /// Returns what it has counted, which is nothing for a free reply. That must be released, or become a charge.
     #[inline]
     pub fn count(&self, bytes: usize) -> u32 {
         let Some(length) = Length::of(bytes) else { return 0 };
@@ -46,6 +46,12 @@ impl Replies {
     #[inline]
     pub fn charge_for(self: &Rc<Self>, counted_bytes: u32) -> Option<ReplyCharge> {
         (counted_bytes > 0).then(|| ReplyCharge { replies: self.clone(), bytes: counted_bytes as usize })
+    }
+
+    /// Stops counting this many bytes of each [`Length`].
+    pub fn release(&self, bytes: [usize; 2]) {
+        self.made_bytes.iter().zip(bytes).for_each(|(made, bytes)| made.update(|made| made - bytes));
+        self.set_gates();
     }
 
     pub fn note_draining(&self, bytes: usize) {

@@ -17,7 +17,7 @@ use crate::meter::{BUDGET_TIME, LENGTHY_TIME, Meter};
 use crate::ownership::Queues;
 use crate::pages::{PageWork, Pinned, Replaced, Settlement, Shelf, extent_in};
 use crate::staging::{Effects, changed, has_put};
-use crate::view::{Cached, View};
+use crate::view::{Cached, Seen, View};
 use crate::{Access, Operation, Refusal, Time};
 
 /// What an attempt has gathered and loaded.
@@ -216,7 +216,7 @@ impl<O: Operation> Run<O> {
         };
         let mut stored: Vec<_> =
             values.iter().zip(&queues.lines.job(self.position).hashes).map(stored).collect();
-        let cached = Cached { values: &ownership.shared.cache.borrow().values, seen: None };
+        let cached = Cached { values: &ownership.shared.cache.borrow().values, seen: Seen::Nothing };
         View { ownership, queues, cached, time }.remove_expired(&mut stored, changes);
         stored
     }

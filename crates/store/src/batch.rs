@@ -32,6 +32,8 @@ pub(crate) struct Batch<O> {
     pub expired: FxHashSet<u64>,
     /// Every (session, key) among the jobs, hashed. A collision only makes a job wait needlessly.
     involved: FxHashSet<u64>,
+    /// Has a bit for each key of the writes and the jobs, which spares most reads a look at the tables.
+    filter: [u64; 4],
 }
 
 impl<O> Default for Batch<O> {
@@ -47,6 +49,7 @@ impl<O> Default for Batch<O> {
             charges: Vec::new(),
             expired: FxHashSet::default(),
             involved: FxHashSet::default(),
+            filter: [0; _],
         }
     }
 }
@@ -56,10 +59,26 @@ fn is_of(write: &Write, hash: KeyHash, key: &[u8]) -> bool {
     write.hash.full == hash.full && write.key[..] == *key
 }
 
+#[inline]
+fn word_and_bit(hash: KeyHash) -> (usize, u64) {
+    (hash.full as usize / 64 % 4, 1 << (hash.full % 64))
+}
+
 impl<O: Operation> Batch<O> {
     #[inline]
+    pub fn may_concern(&self, hash: KeyHash) -> bool {
+        let (word, bit) = word_and_bit(hash);
+        self.filter[word] & bit != 0
+    }
+
+    fn note(&mut self, hash: KeyHash) {
+        let (word, bit) = word_and_bit(hash);
+        self.filter[word] |= bit;
+    }
+
+    #[inline]
     pub fn find(&self, hash: KeyHash, key: &[u8]) -> Option<&Write> {
-        if self.positions.is_empty() {
+        if !self.may_concern(hash) {
             return None;
         }
         let position =
@@ -69,10 +88,11 @@ impl<O: Operation> Batch<O> {
 
     #[inline]
     pub fn involves(&self, session: u64, hash: KeyHash) -> bool {
-        !self.involved.is_empty() && self.involved.contains(&(session ^ hash.full))
+        self.may_concern(hash) && self.involved.contains(&(session ^ hash.full))
     }
 
     pub fn write(&mut self, hash: KeyHash, key: &[u8], value: Option<Value>) {
+        self.note(hash);
         let writes = Rc::get_mut(&mut self.writes).expect("a batch in flight takes no more writes");
         let length = |value: &Option<Value>| value.as_ref().map_or(0, |value| value.bytes.len());
         self.bytes += length(&value);
@@ -98,6 +118,7 @@ impl<O: Operation> Batch<O> {
 
     pub fn attach(&mut self, job: Job<O>) {
         self.involved.extend(job.hashes.iter().map(|hash| job.session ^ hash.full));
+        job.hashes.iter().for_each(|&hash| self.note(hash));
         self.jobs.push(job);
     }
 
@@ -114,6 +135,7 @@ impl<O: Operation> Batch<O> {
     pub fn drain_into(&mut self, jobs: &mut impl Extend<Job<O>>) {
         self.forget_writes();
         self.involved.clear();
+        self.filter = [0; _];
         jobs.extend(self.jobs.drain(..));
     }
 

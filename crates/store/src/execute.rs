@@ -15,8 +15,8 @@ use crate::ownership::{Finished, Ownership, Queues};
 use crate::pages::{PageWork, Shelf};
 use crate::staging::{Effects, has_put};
 use crate::stats::count;
-use crate::view::{Cached, Dependency, LONG_VALUE_BYTES, Missing, View};
-use crate::{Access, Operation};
+use crate::view::{Cached, Dependency, LONG_VALUE_BYTES, Missing, Seen, View};
+use crate::{Access, Length, Operation};
 
 /// Why a job was not executed on the spot.
 pub(crate) enum Delay {
@@ -49,38 +49,72 @@ macro_rules! per_key {
 impl<O: Operation> Ownership<O> {
     /// Tells the cache of a client's read, once. Keys that must go to the pool are counted when they are back.
     #[inline(always)]
-    fn consult<'a>(&self, cache: &'a mut Cache, job: &mut Job<O>) -> Cached<'a> {
+    fn consult<'a>(&self, cache: &'a mut Cache, job: &mut Job<O>, seen: Seen<'a>) -> Cached<'a> {
         if std::mem::take(&mut job.is_news) {
             count(&self.shared.counters.reads, job.hashes.len());
             if let Some(hash) = job.only_hash() {
-                let (seen, values) = cache.read(self.number, hash, job.work.key(0));
-                return Cached { values, seen: Some(seen) };
+                let (entry, values) = cache.read(self.number, hash, job.work.key(0));
+                return Cached { values, seen: entry.map_or(Seen::Uncached, |_| Seen::Committed(entry)) };
             }
             job.keys().for_each(|(hash, key)| _ = cache.read(self.number, hash, key));
         }
-        Cached { values: &cache.values, seen: None }
+        Cached { values: &cache.values, seen }
     }
 
     /// For a job that must wait before it is executed.
     pub fn note_reads(&self, job: &mut Job<O>) {
-        self.consult(&mut self.shared.cache.borrow_mut(), job);
+        self.consult(&mut self.shared.cache.borrow_mut(), job, Seen::Nothing);
     }
 
     /// Executes the job and stages its writes, unless that cannot be done on the spot.
-    #[inline]
-    pub fn execute(&self, queues: &mut Queues<O>, job: &mut Job<O>) -> Result<Dependency, Delay> {
+    #[inline(always)]
+    pub fn execute(
+        &self,
+        queues: &mut Queues<O>,
+        job: &mut Job<O>,
+        seen: Seen<'_>,
+    ) -> Result<Dependency, Delay> {
         if let Some(dependency) = self.recall(queues, job)? {
             return Ok(dependency);
         }
         let cache = &mut *self.shared.cache.borrow_mut();
-        let cached = self.consult(cache, job);
+        let cached = self.consult(cache, job, seen);
+        if job.access == Access::Read
+            && let Some(hash) = job.only_hash()
+            && queues.is_settled_for(job, hash)
+        {
+            match cached.seen {
+                Seen::Uncached => return Err(Delay::Loads(Missing::from_buf_and_len([0; _], 1))),
+                Seen::Committed(Some(entry)) if self.may_echo(&entry) && job.work.echo(entry) => {
+                    return Ok(Dependency::None);
+                }
+                _ => {}
+            }
+        }
         // One key gets a copy of the code to itself, which has no loops.
         let outcome = match job.hashes.len() {
-            1 => self.execute_with(queues, job, cached, 1),
+            1 => self.execute_one(queues, job, cached),
             _ => self.execute_several(queues, job, cached),
         };
         self.note_page_hits(cache);
         outcome.inspect_err(|_| job.work.forget_reply())
+    }
+
+    #[inline(always)]
+    fn may_echo(&self, entry: &Entry<'_>) -> bool {
+        entry.deadline_ms.is_none()
+            && !is_worth_sharing(entry.value)
+            && !self.shared.outlet.is_shut(Length::Short)
+    }
+
+    #[inline(never)]
+    fn execute_one(
+        &self,
+        queues: &mut Queues<O>,
+        job: &mut Job<O>,
+        cached: Cached<'_>,
+    ) -> Result<Dependency, Delay> {
+        self.execute_with(queues, job, cached, 1)
     }
 
     #[inline(never)]
@@ -185,7 +219,7 @@ impl<O: Operation> Ownership<O> {
     }
 
     /// Sends an executed job on its way.
-    #[inline]
+    #[inline(always)]
     pub fn dispatch(
         self: &Rc<Self>,
         partition: &Rc<Partition>,

@@ -191,6 +191,6 @@ impl<O: Operation> Ownership<O> {
         self.fenced().inspect(|partition| partition.abandon());
         self.shared.cache.borrow_mut().values.forget(self.number);
         let held = std::mem::take(&mut self.queues.borrow_mut().held);
-        held.into_iter().for_each(|job| job.finish(Outcome::NotOwner));
+        held.into_iter().for_each(|job| job.finish(&Outcome::NotOwner));
     }
 }

@@ -14,7 +14,7 @@ use crate::store::Shared;
 use crate::{Operation, Store};
 
 /// The submitter cannot see the time that these will take, so they must be few.
-const JOBS_AT_ONCE: usize = 8;
+const JOBS_AT_ONCE: usize = 16;
 
 type Arrival<O> = (Rc<Ownership<O>>, Job<O>);
 

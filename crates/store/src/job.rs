@@ -11,7 +11,7 @@ use tenure_pool::Moment;
 
 use crate::meter::CHEAP_KEYS;
 use crate::pages::reap_some;
-use crate::{Access, Keys, Operation, Outcome, Receipt, Refusal, Sending};
+use crate::{Access, Entry, Keys, Operation, Outcome, Receipt, Refusal, Sending};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Chore {
@@ -43,7 +43,10 @@ pub(crate) struct Widened<O> {
     reached: Vec<Key>,
 }
 
-pub(crate) struct Job<O> {
+/// Boxed, because it passes through about ten hands and queues.
+pub(crate) type Job<O> = Box<JobState<O>>;
+
+pub(crate) struct JobState<O> {
     pub work: Work<O>,
     pub access: Access,
     pub session: u64,
@@ -67,44 +70,39 @@ pub(crate) struct Job<O> {
     pub may_have_run: bool,
 }
 
-impl<O: Operation> Job<O> {
-    #[inline]
+impl<O: Operation> JobState<O> {
+    #[inline(always)]
     pub fn new(work: Work<O>, site: &Site, serial: u64, submitted_tick: u32, arrived: Moment) -> Job<O> {
-        let mut longest = 0;
-        let mut hash = |number| {
-            let key = work.key(number);
-            longest = longest.max(key.len());
-            site.hash_in(key, work.is_hidden(number))
-        };
-        let (hashes, firsts) = match work.key_count() {
-            1 => (SmallVec::from_buf([hash(0)]), Box::default()),
-            count => {
-                let hashes: SmallVec<_> = (0..count).map(hash).collect();
-                let firsts = first_occurrences(&work, &hashes);
-                (hashes, firsts)
-            }
+        let (hashes, firsts, longest) = if work.key_count() == 1 {
+            let key = work.key(0);
+            (SmallVec::from_buf([site.hash_in(key, work.is_hidden(0))]), Box::default(), key.len())
+        } else {
+            name_several(&work, site)
         };
         let limit = site.limits().key_bytes;
         let refusal = (longest > limit).then(|| Box::new(Refusal::TooLarge { what: "the key", limit }));
         let (access, session) = (work.access(), work.session());
         let is_news = work.is_client_read(access);
         let sending = work.sending();
-        Job {
-            work,
-            access,
-            session,
-            serial,
-            submitted_tick,
-            was_undone: false,
-            arrived,
-            hashes,
-            firsts,
-            refusal,
-            puts: false,
-            is_news,
-            has_sender: sending.is_some(),
-            may_have_run: sending.is_some_and(|sending| sending.is_repeat),
-        }
+        Box::write(
+            Box::new_uninit(),
+            JobState {
+                work,
+                access,
+                session,
+                serial,
+                submitted_tick,
+                was_undone: false,
+                arrived,
+                hashes,
+                firsts,
+                refusal,
+                puts: false,
+                is_news,
+                has_sender: sending.is_some(),
+                may_have_run: sending.is_some_and(|sending| sending.is_repeat),
+            },
+        )
     }
 
     /// Most jobs have none, and need not look at their operation to know.
@@ -146,7 +144,15 @@ impl<O: Operation> Job<O> {
     }
 
     #[inline]
-    pub fn finish(self, outcome: Outcome) {
+    pub fn finish(self, outcome: &Outcome) {
+        match (&self.refusal, outcome) {
+            (None, Outcome::Done) => self.work.finish(Outcome::Done),
+            _ => self.fail(outcome.clone()),
+        }
+    }
+
+    #[cold]
+    fn fail(self, outcome: Outcome) {
         match (self.refusal, outcome) {
             (Some(_), Outcome::Done) | (_, Outcome::Refused(_)) if self.may_have_run => {
                 self.work.finish(Outcome::Unknown)
@@ -155,6 +161,19 @@ impl<O: Operation> Job<O> {
             (_, outcome) => self.work.finish(outcome),
         }
     }
+}
+
+/// The keys' hashes and first occurrences, and the length of the longest.
+#[inline(never)]
+fn name_several(work: &impl Operation, site: &Site) -> (SmallVec<[KeyHash; 1]>, Box<[u32]>, usize) {
+    let mut longest = 0;
+    let hash = |number| {
+        longest = longest.max(work.key(number).len());
+        site.hash_in(work.key(number), work.is_hidden(number))
+    };
+    let hashes: SmallVec<_> = (0..work.key_count()).map(hash).collect();
+    let firsts = first_occurrences(work, &hashes);
+    (hashes, firsts, longest)
 }
 
 fn first_occurrences(work: &impl Operation, hashes: &[KeyHash]) -> Box<[u32]> {
@@ -221,6 +240,7 @@ impl<O> Work<O> {
 }
 
 impl<O: Operation> Operation for Work<O> {
+    #[inline(always)]
     fn key_count(&self) -> usize {
         match self {
             Work::Client(operation) => operation.key_count(),
@@ -246,6 +266,7 @@ impl<O: Operation> Operation for Work<O> {
         }
     }
 
+    #[inline(always)]
     fn access(&self) -> Access {
         self.client().map_or(Access::Update, O::access)
     }
@@ -258,10 +279,12 @@ impl<O: Operation> Operation for Work<O> {
         }
     }
 
+    #[inline(always)]
     fn session(&self) -> u64 {
         self.client().map_or(u64::MAX, O::session)
     }
 
+    #[inline(always)]
     fn may_reach(&self) -> bool {
         self.client().is_some_and(O::may_reach)
     }
@@ -277,13 +300,6 @@ impl<O: Operation> Operation for Work<O> {
         }
     }
 
-    #[inline]
-    fn prefetch_further(&self) {
-        if let Some(operation) = self.client() {
-            operation.prefetch_further();
-        }
-    }
-
     fn execute(&mut self, keys: &mut Keys<'_>) {
         if let Some(operation) = self.client_mut() {
             operation.execute(keys);
@@ -295,10 +311,16 @@ impl<O: Operation> Operation for Work<O> {
         }
     }
 
+    #[inline(always)]
+    fn echo(&mut self, entry: Entry<'_>) -> bool {
+        if let Work::Client(operation) = self { operation.echo(entry) } else { false }
+    }
+
     fn reply_bytes(&self) -> usize {
         if let Some(operation) = self.client() { operation.reply_bytes() } else { 0 }
     }
 
+    #[inline(always)]
     fn forget_reply(&mut self) {
         if let Some(operation) = self.client_mut() {
             operation.forget_reply();
@@ -320,7 +342,7 @@ impl<O: Operation> Operation for Work<O> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn finish(self, outcome: Outcome) {
         match self {
             Work::Client(operation) => operation.finish(outcome),

@@ -7,6 +7,7 @@
 //! commits, it gives the line its value and the load counts for nothing. Otherwise the index points at the loaded
 //! value for the whole time: every job in the line may share it, and it may enter the cache.
 
+mod lone;
 mod reaching;
 
 use std::collections::VecDeque;
@@ -15,17 +16,20 @@ use std::rc::Rc;
 use hashbrown::HashTable;
 use slab::Slab;
 use smallvec::{SmallVec, smallvec};
-use tenure_cache::prefetch;
 use tenure_host::{hooks, spawn};
 use tenure_partition::{Error, Found, Key, KeyHash, Partition, Value, Write};
 use tenure_pool::Moment;
 
+use self::lone::Loners;
+pub(crate) use self::lone::{Place, Waiter};
 use crate::costly::{Costly, Executed};
 use crate::execute::Delay;
 use crate::job::Job;
+use crate::loads::Wish;
 use crate::meter::CHEAP_BYTES;
 use crate::ownership::{Finished, Ownership, Queues};
 use crate::receipts::{Ledger, Receipts};
+use crate::view::Seen;
 use crate::{Access, Operation};
 
 /// Of an `advance`, before it looks at the clock. Most end sooner.
@@ -77,6 +81,7 @@ pub(crate) struct Lines<O> {
     lines: Slab<Line>,
     by_key: HashTable<u32>,
     waiting: Slab<Waiting<O>>,
+    loners: Loners<O>,
     /// Lines whose first job found the staged batch full, or barred to it, oldest first.
     crowded_out: VecDeque<u32>,
     /// Lines whose first job waits for the time to be confirmed. While there are any, a task waits for that.
@@ -93,6 +98,7 @@ impl<O> Default for Lines<O> {
             lines: Slab::new(),
             by_key: HashTable::new(),
             waiting: Slab::new(),
+            loners: Loners::default(),
             crowded_out: VecDeque::new(),
             untimed: Stirred::new(),
             unreceipted: Stirred::new(),
@@ -118,7 +124,14 @@ impl<O: Operation> Lines<O> {
         self.by_key.find(hash.full, |&line| is_its(&self.lines[line as usize])).map(|&line| line as usize)
     }
 
-    #[inline]
+    /// The job is about to wait or to run.
+    #[inline(always)]
+    fn makes_wait(&mut self, job: &Job<O>) -> bool {
+        job.hashes.iter().for_each(|&hash| self.line_up(hash));
+        !self.by_key.is_empty() && self.has_line_for(job)
+    }
+
+    #[inline(never)]
     fn has_line_for(&self, job: &Job<O>) -> bool {
         let mut hashes = job.hashes.iter().enumerate();
         hashes.any(|(number, &hash)| self.find_by(hash, || job.work.key(number)).is_some())
@@ -178,52 +191,34 @@ impl<O: Operation> Lines<O> {
         }
     }
 
-    #[inline]
-    pub fn key_of(&self, line: usize) -> (&[u8], KeyHash) {
-        let line = &self.lines[line];
-        (&line.key, line.hash)
+    #[inline(always)]
+    pub fn key_of(&self, waiter: Waiter) -> &[u8] {
+        match self.place_of(waiter) {
+            Place::Alone(read) => read.work.key(0),
+            Place::InLine(line) => &self.lines[line].key,
+        }
     }
 
-    /// The steps from a line to its first job, in order. See [`prefetch`].
+    /// Whether a write has committed since this load began.
     #[inline]
-    pub fn prefetch(&self, line: usize) {
-        prefetch(&self.lines[line]);
+    pub fn is_overtaken(&self, waiter: Waiter) -> bool {
+        matches!(self.place_of(waiter), Place::InLine(line) if self.lines[line].loaded.is_some())
+            && !hooks::sabotaged("S6.overtaken")
     }
 
-    #[inline]
-    pub fn prefetch_first(&self, line: usize) {
-        self.first_in(line).inspect(|&waiting| prefetch(waiting));
-    }
-
-    #[inline]
-    pub fn first_job(&self, line: usize) -> Option<&Job<O>> {
-        self.first_in(line).map(|waiting| &waiting.job)
-    }
-
-    #[inline]
-    fn first_in(&self, line: usize) -> Option<&Waiting<O>> {
-        let line = &self.lines[line];
-        self.waiting.get(*line.jobs.get(line.first)? as usize)
-    }
-
-    /// Whether a write has committed since this line's load began.
-    #[inline]
-    pub fn is_overtaken(&self, line: usize) -> bool {
-        self.lines[line].loaded.is_some() && !hooks::sabotaged("S6.overtaken")
-    }
-
-    pub fn is_awaited(&self, line: usize) -> bool {
-        !self.lines[line].jobs.is_empty()
+    pub fn is_awaited(&self, waiter: Waiter) -> bool {
+        !matches!(self.place_of(waiter), Place::InLine(line) if self.lines[line].jobs.is_empty())
     }
 
     pub fn note_committed(&mut self, write: &Write) {
+        self.line_up(write.hash);
         if let Some(line) = self.find(write.hash, &write.key) {
             self.lines[line].keep(Ok(write.value.clone()), 0);
         }
     }
 
     pub fn jobs(&self) -> impl Iterator<Item = &Job<O>> {
-        self.waiting.iter().map(|(_, waiting)| &waiting.job)
+        self.waiting.iter().map(|(_, waiting)| &waiting.job).chain(self.loners.jobs())
     }
 
     /// Those that are being loaded for or executed, and so do not just wait for other jobs.
@@ -232,11 +227,17 @@ impl<O: Operation> Lines<O> {
             waiting.costly.as_ref().is_some_and(|costly| costly.executed.is_none())
                 || waiting.lines.iter().any(|&line| self.lines[line as usize].loading)
         };
-        self.waiting.iter().map(|(_, waiting)| waiting).filter(is_busy).map(|waiting| &waiting.job)
+        self.waiting
+            .iter()
+            .map(|(_, waiting)| waiting)
+            .filter(is_busy)
+            .map(|waiting| &waiting.job)
+            .chain(self.loners.jobs())
     }
 
     /// Takes every job out. Loads that have started go on.
     pub fn drain_into(&mut self, jobs: &mut impl Extend<Job<O>>) {
+        self.line_up_all();
         jobs.extend(self.waiting.drain().map(|waiting| waiting.job));
         self.crowded_out.clear();
         self.unreceipted.clear();
@@ -250,29 +251,33 @@ impl<O: Operation> Lines<O> {
 
     pub fn trim(&mut self) {
         if self.lines.is_empty() && self.waiting.capacity().max(self.lines.capacity()) > 32 {
-            *self = Lines::default();
+            *self = Lines { loners: std::mem::take(&mut self.loners), ..Lines::default() };
         }
+        self.loners.trim();
     }
 
     #[inline]
     fn find_or_open(&mut self, hash: KeyHash, key: &[u8]) -> usize {
-        self.find(hash, key).unwrap_or_else(|| {
-            let line = Line {
-                hash,
-                key: Key::from_slice(key),
-                loading: false,
-                loaded: None,
-                left_out_bytes: 0,
-                jobs: SmallVec::new(),
-                first: 0,
-                last_reacher: 0,
-            };
-            let line = self.lines.insert(line);
-            self.by_key.insert_unique(hash.full, line as u32, |&line| self.lines[line as usize].hash.full);
-            line
-        })
+        self.find(hash, key).unwrap_or_else(|| self.open(hash, key))
     }
 
+    fn open(&mut self, hash: KeyHash, key: &[u8]) -> usize {
+        let line = Line {
+            hash,
+            key: Key::from_slice(key),
+            loading: false,
+            loaded: None,
+            left_out_bytes: 0,
+            jobs: SmallVec::new(),
+            first: 0,
+            last_reacher: 0,
+        };
+        let line = self.lines.insert(line);
+        self.by_key.insert_unique(hash.full, line as u32, |&line| self.lines[line as usize].hash.full);
+        line
+    }
+
+    #[inline(never)]
     fn join(&mut self, job: Job<O>) -> usize {
         let (position, mut lines) = (self.waiting.vacant_key(), SmallVec::new());
         if job.is_wide() {
@@ -323,6 +328,7 @@ impl<O: Operation> Ownership<O> {
         mut job: Job<O>,
         finished: &mut Finished<O>,
     ) {
+        let must_wait = queues.lines.makes_wait(&job);
         if job.is_wide() {
             let position = queues.lines.join(job);
             // Whoever is resuming held jobs looks at the clock only now and then, unless made to.
@@ -330,7 +336,7 @@ impl<O: Operation> Ownership<O> {
             return self.advance(partition, queues, queues.lines.waiting[position].lines[0], finished);
         }
         let overtakes = hooks::sabotaged("S6.load") && job.access == Access::Overwrite;
-        if queues.lines.has_line_for(&job) && !overtakes {
+        if must_wait && !overtakes {
             self.note_reads(&mut job);
             queues.lines.join(job);
             return;
@@ -340,8 +346,14 @@ impl<O: Operation> Ownership<O> {
             let position = queues.lines.join(job);
             return queues.lines.crowded_out.push_back(queues.lines.waiting[position].lines[0]);
         }
-        match self.execute(queues, &mut job) {
+        match self.execute(queues, &mut job, Seen::Nothing) {
             Ok(dependency) => self.dispatch(partition, queues, job, dependency, finished),
+            Err(Delay::Loads(_))
+                if job.hashes.len() == 1 && job.access == Access::Read && !job.work.may_reach() =>
+            {
+                let (hash, wish) = (job.hashes[0], Wish::of(&job));
+                self.want_load(queues.lines.loners.add(hash, job), hash, wish);
+            }
             Err(delay) => {
                 let position = queues.lines.join(job);
                 self.delay(partition, queues, position, delay);
@@ -408,7 +420,7 @@ impl<O: Operation> Ownership<O> {
             let Waiting { mut job, lines, costly, .. } = queues.lines.waiting.remove(position);
             let outcome = match costly.and_then(|mut costly| costly.executed.take()) {
                 Some(executed) => Ok(self.stage_costly(queues, &mut job, executed)),
-                None => self.execute(queues, &mut job),
+                None => self.execute(queues, &mut job, Seen::Nothing),
             };
             match outcome {
                 Ok(dependency) => {
@@ -439,6 +451,7 @@ impl<O: Operation> Ownership<O> {
     }
 
     /// Starts what a job waits for, now that it is first in all its lines.
+    #[inline(never)]
     fn delay(
         self: &Rc<Self>,
         partition: &Rc<Partition>,
@@ -473,7 +486,7 @@ impl<O: Operation> Ownership<O> {
                     .expect("the job stands in this line"),
             };
             lines.lines[line].loading = true;
-            self.want_load(line, job.hashes[number as usize], job);
+            self.want_load(Waiter::Line(line as u32), job.hashes[number as usize], Wish::of(job));
         }
     }
 
@@ -518,26 +531,22 @@ impl<O: Operation> Ownership<O> {
         });
     }
 
-    /// `None`: the load was given up, because no job waits for it any more.
-    #[inline]
-    pub fn end_load(
+    #[inline(never)]
+    fn end_load_of_line(
         self: &Rc<Self>,
         partition: &Rc<Partition>,
+        queues: &mut Queues<O>,
         line: usize,
-        found: Option<Result<Found, Error>>,
+        found: Option<Result<&Found, Error>>,
+        finished: &mut Finished<O>,
     ) {
-        self.run_jobs(|queues, finished| {
-            if found.is_some() {
-                queues.obstacle = None;
-            }
-            if queues.lines.is_overtaken(line) {
-                hooks::probe("store: a write committed while its key was being loaded");
-            } else if let Some(found) = found {
-                let left_out_bytes = found.as_ref().map_or(0, |found| found.left_out_bytes);
-                queues.lines.lines[line].keep(found.map(|found| found.value), left_out_bytes);
-            }
-            queues.lines.lines[line].loading = false;
-            self.advance(partition, queues, line as u32, finished);
-        });
+        if queues.lines.is_overtaken(Waiter::Line(line as u32)) {
+            hooks::probe("store: a write committed while its key was being loaded");
+        } else if let Some(found) = found {
+            let left_out_bytes = found.as_ref().map_or(0, |found| found.left_out_bytes);
+            queues.lines.lines[line].keep(found.map(|found| found.value.clone()), left_out_bytes);
+        }
+        queues.lines.lines[line].loading = false;
+        self.advance(partition, queues, line as u32, finished);
     }
 }

@@ -20,6 +20,7 @@ use tenure_verbs::Read;
 
 use crate::job::Job;
 use crate::keys::entry_of;
+use crate::lines::{Place, Waiter};
 use crate::meter::CHEAP_BYTES;
 use crate::ownership::Ownership;
 use crate::stats::count;
@@ -33,12 +34,25 @@ pub(crate) const ONE_RECORD_BYTES: usize = 16 << 10;
 
 struct Load<O> {
     ownership: Rc<Ownership<O>>,
-    line: usize,
+    waiter: Waiter,
     hash: KeyHash,
+    wish: Wish,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Wish {
     /// Whether the cache should learn from it.
     for_client: bool,
     /// A longer value is left out.
     most_bytes: u32,
+}
+
+impl Wish {
+    #[inline]
+    pub fn of<O: Operation>(job: &Job<O>) -> Wish {
+        let most_bytes = ONE_RECORD_BYTES.max(CHEAP_BYTES >> job.hashes.len().ilog2()) as u32;
+        Wish { for_client: job.work.is_client_read(job.access), most_bytes }
+    }
 }
 
 struct Reading<O> {
@@ -132,7 +146,7 @@ fn leave_if_lagging<O: Operation>(pool: &Pool, readings: &mut VecDeque<Reading<O
     };
     if pool.health(oldest.nominee.member()) != Health::Sound {
         hooks::probe("store: loads left a memory node that lagged");
-        readings.drain(..).for_each(|reading| spawn(reading.load.persevere()));
+        readings.drain(..).for_each(|reading| reading.load.take_own_task());
     } else if std::mem::replace(&mut oldest.is_old, true) {
         pool.compare(&oldest.nominee.holders());
     }
@@ -144,41 +158,40 @@ fn take_answers<O: Operation>(
     context: &mut Context<'_>,
 ) {
     while let Some(Poll::Ready(answer)) = readings.front_mut().map(|first| first.read.poll_unpin(context)) {
-        let Reading { load, nominee, .. } = readings.pop_front().expect("it has just answered");
         prefetch_ends(readings);
+        let Reading { load, nominee, .. } = readings.pop_front().expect("it has just answered");
         let quick_lookup = answer.map_or(QuickLookup::Unsure, |record| {
             let queues = load.ownership.queues.borrow();
-            load.partition().verify(queues.lines.key_of(load.line).0, load.hash, nominee, record)
+            load.partition().verify(queues.lines.key_of(load.waiter), load.hash, nominee, record)
         });
         load.go_on(quick_lookup, |reading| second_reads.push(reading));
     }
 }
 
-/// Takes each of the next readings one step towards its job. They have usually been answered too.
+/// Takes the next readings towards their operations. They have usually been answered too.
 #[inline]
-fn prefetch_ends<O: Operation>(readings: &VecDeque<Reading<O>>) -> Option<()> {
-    let at = |distance| {
-        readings.get(distance).map(|Reading { load, .. }| (load.ownership.queues.borrow(), load.line))
+fn prefetch_ends<O: Operation>(readings: &VecDeque<Reading<O>>) {
+    let at = |distance, step: fn(&Job<O>)| {
+        if let Some(Reading { load, .. }) = readings.get(distance)
+            && let Place::Alone(read) = load.ownership.queues.borrow().lines.place_of(load.waiter)
+        {
+            step(read);
+        }
     };
-    at(0).map(|(queues, line)| queues.lines.first_job(line).map(|job| job.work.prefetch_further()))?;
-    at(1).map(|(queues, line)| queues.lines.first_job(line).map(|job| job.work.prefetch()))?;
-    at(2).map(|(queues, line)| queues.lines.prefetch_first(line))?;
-    at(3).map(|(queues, line)| queues.lines.prefetch(line))?;
-    readings.get(4).map(|reading| prefetch(&*reading.load.ownership))
+    at(1, |read| read.work.prefetch());
+    at(2, |read| prefetch(&**read));
 }
 
 impl<O: Operation> Ownership<O> {
     #[inline]
-    pub fn want_load(self: &Rc<Self>, line: usize, hash: KeyHash, job: &Job<O>) {
+    pub fn want_load(self: &Rc<Self>, waiter: Waiter, hash: KeyHash, wish: Wish) {
         let Some(loads) = self.loads.upgrade() else { return };
         self.count_load();
         let mut wanted = loads.wanted.borrow_mut();
         if wanted.is_empty() {
             loads.more_wanted.notify();
         }
-        let most_bytes = ONE_RECORD_BYTES.max(CHEAP_BYTES >> job.hashes.len().ilog2()) as u32;
-        let for_client = job.work.is_client_read(job.access);
-        wanted.push(Load { ownership: self.clone(), line, hash, for_client, most_bytes });
+        wanted.push(Load { ownership: self.clone(), waiter, hash, wish });
     }
 
     #[inline]
@@ -233,13 +246,16 @@ impl<O: Operation> Load<O> {
 
     #[inline]
     fn clue(&self) -> Clue {
-        self.partition().clue(self.ownership.queues.borrow().lines.key_of(self.line).0, self.hash)
+        self.partition().clue(self.ownership.queues.borrow().lines.key_of(self.waiter), self.hash)
     }
 
     #[inline(always)]
     fn begin(self, clue: Clue, keep: impl FnOnce(Reading<O>)) {
         // C12: the confirmation travels with the read.
-        self.partition().confirm(self.ownership.shared.pool.moment());
+        let moment = self.ownership.shared.pool.moment();
+        if self.ownership.last_load.replace(moment) != moment {
+            self.partition().confirm(moment);
+        }
         let quick_lookup = self.partition().quick_lookup(clue);
         self.go_on(quick_lookup, keep);
     }
@@ -248,22 +264,27 @@ impl<O: Operation> Load<O> {
     fn go_on(self, quick_lookup: QuickLookup, keep: impl FnOnce(Reading<O>)) {
         match quick_lookup {
             QuickLookup::Reading(nominee, read) => keep(Reading { load: self, nominee, read, is_old: false }),
-            QuickLookup::Settled(found) => self.end(found),
-            QuickLookup::Unsure => spawn(self.persevere()),
+            QuickLookup::Settled(ref found) => self.end(found),
+            QuickLookup::Unsure => self.take_own_task(),
         }
+    }
+
+    #[cold]
+    fn take_own_task(self) {
+        spawn(self.persevere());
     }
 
     /// Tries until the key is found, proves unreadable, or is no longer awaited.
     async fn persevere(self) {
-        let (key, hash) = {
-            let queues = self.ownership.queues.borrow();
-            let (key, hash) = queues.lines.key_of(self.line);
-            (Key::from_slice(key), hash)
-        };
-        let fetch = self.ownership.fetch(self.partition(), &key, hash, self.most_bytes as usize);
+        let key = Key::from_slice(self.ownership.queues.borrow().lines.key_of(self.waiter));
+        let fetch = self.ownership.fetch(self.partition(), &key, self.hash, self.wish.most_bytes as usize);
         match self.while_awaited(fetch).await {
-            Some(Ok(found)) => self.end(found),
-            failed => self.ownership.end_load(self.partition(), self.line, failed),
+            Some(Ok(found)) => self.end(&found),
+            failed => self.ownership.end_load(
+                self.partition(),
+                (self.waiter, self.hash),
+                failed.and_then(Result::err).map(Err),
+            ),
         }
     }
 
@@ -272,18 +293,22 @@ impl<O: Operation> Load<O> {
     async fn while_awaited<T>(&self, lookup: impl Future<Output = T>) -> Option<T> {
         let mut lookup = pin!(lookup);
         poll_fn(|context| {
-            let is_awaited = self.ownership.queues.borrow().lines.is_awaited(self.line);
+            let is_awaited = self.ownership.queues.borrow().lines.is_awaited(self.waiter);
             if is_awaited { lookup.as_mut().poll(context).map(Some) } else { Poll::Ready(None) }
         })
         .await
     }
 
-    fn end(&self, found: Found) {
-        if self.for_client {
-            let queues = self.ownership.queues.borrow();
-            let (key, hash) = queues.lines.key_of(self.line);
-            self.ownership.tell_cache(key, hash, &found, !queues.lines.is_overtaken(self.line));
+    fn end(&self, found: &Found) {
+        if self.wish.for_client {
+            let lines = &self.ownership.queues.borrow().lines;
+            self.ownership.tell_cache(
+                lines.key_of(self.waiter),
+                self.hash,
+                found,
+                !lines.is_overtaken(self.waiter),
+            );
         }
-        self.ownership.end_load(self.partition(), self.line, Some(Ok(found)));
+        self.ownership.end_load(self.partition(), (self.waiter, self.hash), Some(Ok(found)));
     }
 }

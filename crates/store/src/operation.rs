@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use tenure_partition::{Error, MOST_KEYS};
 
 use crate::costly::reach::MOST_REACHED;
-use crate::{BUDGET_BYTES, BUDGET_TIME, Keys, Receipt, Sending};
+use crate::{BUDGET_BYTES, BUDGET_TIME, Entry, Keys, Receipt, Sending};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -46,11 +46,14 @@ pub trait Operation: 'static {
     }
     /// A hint that it will soon be executed or finished, so it may [`prefetch`](crate::prefetch) itself.
     fn prefetch(&self) {}
-    /// The next step, for what it points at.
-    fn prefetch_further(&self) {}
     /// Keeps its reply to itself until it is finished. It may be called again, and then only the last call
     /// counts. It must not call the store. If it can take long, it must ask [`Keys::must_stop`] between steps.
     fn execute(&mut self, keys: &mut Keys<'_>);
+    /// Offered to a read of one key that is present. If it needs nothing but that entry, it may say that this stands
+    /// for a call of `execute`.
+    fn echo(&mut self, _entry: Entry<'_>) -> bool {
+        false
+    }
     /// Of the reply that it keeps.
     fn reply_bytes(&self) -> usize {
         0

@@ -4,9 +4,10 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::VecDeque;
 use std::rc::{Rc, Weak};
 
-use tenure_host::Signal;
+use smallvec::SmallVec;
+use tenure_host::{Signal, prefetch};
 use tenure_partition::{Error, KeyHash, Partition};
-use tenure_pool::PartitionId;
+use tenure_pool::{Moment, PartitionId};
 
 use crate::batch::Batch;
 use crate::confirmation::{Confirmations, Unconfirmed};
@@ -29,6 +30,8 @@ pub(crate) struct Ownership<O> {
     pub confirmations: Weak<Confirmations<O>>,
     /// When it arrived, or was last able to confirm an answer.
     pub able_tick: Cell<u32>,
+    /// When its latest load began.
+    pub last_load: Cell<Moment>,
     pub standing: Cell<Standing>,
     /// Set once the log is fenced, or has proved unreadable.
     pub partition: OnceCell<Result<Rc<Partition>, Error>>,
@@ -78,47 +81,40 @@ impl<O: Operation> Queues<O> {
 }
 
 /// Jobs that are over. They are told only when nothing is borrowed, since they may call the store.
-pub(crate) struct Finished<O> {
-    first: Option<Job<O>>,
-    rest: Vec<Job<O>>,
-}
+pub(crate) struct Finished<O>(Option<Job<O>>, Option<SmallVec<[Job<O>; USUAL_FINISHED]>>);
 
 impl<O: Operation> Finished<O> {
     #[inline]
     pub fn new() -> Self {
-        Finished { first: None, rest: Vec::new() }
+        Finished(None, None)
     }
 
     #[inline]
     pub fn push(&mut self, job: Job<O>) {
-        match self.first {
-            None => self.first = Some(job),
-            Some(_) => {
-                if self.rest.is_empty() {
-                    self.rest.reserve(USUAL_FINISHED);
-                }
-                self.rest.push(job);
-            }
+        match self {
+            Finished(first @ None, _) => *first = Some(job),
+            Finished(_, rest) => rest.get_or_insert_default().push(job),
         }
     }
 
     #[inline(always)]
     pub fn tell(&mut self, outcome: &Outcome) {
-        let Some(first) = self.first.take() else { return };
-        self.rest.iter().take(LOOKUPS_AT_ONCE).for_each(|job| job.work.prefetch());
-        first.finish(outcome.clone());
-        if !self.rest.is_empty() {
-            self.rest.iter().take(LOOKUPS_AT_ONCE).for_each(|job| job.work.prefetch_further());
-            self.rest.drain(..).for_each(|job| job.finish(outcome.clone()));
+        if let Some(first) = self.0.take() {
+            first.finish(outcome);
+            self.1.iter_mut().for_each(|rest| tell_all(rest, outcome));
         }
     }
 }
 
+fn tell_all<O: Operation>(jobs: &mut SmallVec<[Job<O>; USUAL_FINISHED]>, outcome: &Outcome) {
+    jobs.iter().take(LOOKUPS_AT_ONCE).for_each(|job| prefetch(&**job));
+    jobs.iter().take(LOOKUPS_AT_ONCE).for_each(|job| job.work.prefetch());
+    jobs.drain(..).for_each(|job| job.finish(outcome));
+}
+
 impl<O: Operation> Extend<Job<O>> for Finished<O> {
     fn extend<I: IntoIterator<Item = Job<O>>>(&mut self, jobs: I) {
-        let mut jobs = jobs.into_iter();
-        self.first = self.first.take().or_else(|| jobs.next());
-        self.rest.extend(jobs);
+        jobs.into_iter().for_each(|job| self.push(job));
     }
 }
 
@@ -144,6 +140,7 @@ impl<O: Operation> Ownership<O> {
             shared,
             loads: store.loads.clone(),
             confirmations: store.confirmations.clone(),
+            last_load: Cell::default(),
             standing: Cell::new(Standing::Arriving),
             partition: OnceCell::new(),
             queues: queues.into(),
@@ -194,7 +191,7 @@ impl<O: Operation> Ownership<O> {
         finished.tell(&Outcome::Done);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn submit(self: &Rc<Self>, job: Job<O>) {
         self.run_jobs(|queues, finished| match self.serving() {
             Some(partition) if queues.held.is_empty() => self.enter(partition, queues, job, finished),

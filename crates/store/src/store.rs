@@ -12,7 +12,7 @@ use tenure_pool::{Leases, PartitionId, Pool};
 use crate::budget::Cache;
 use crate::confirmation::Confirmations;
 use crate::intake::Intake;
-use crate::job::{Job, Work};
+use crate::job::{JobState, Work};
 use crate::loads::Loads;
 use crate::ownership::Ownership;
 use crate::receipts::Senders;
@@ -158,8 +158,13 @@ impl<O: Operation> Store<O> {
         count(&self.0.submissions, 1);
         let shared = &*self.0.shared;
         shared.pool.traffic().cadence.note_request();
-        let job =
-            Job::new(work, &shared.site, self.0.submissions.get(), shared.tick.get(), shared.pool.moment());
+        let job = JobState::new(
+            work,
+            &shared.site,
+            self.0.submissions.get(),
+            shared.tick.get(),
+            shared.pool.moment(),
+        );
         self.0.intake.take(shared, ownership, job);
     }
 

@@ -42,8 +42,15 @@ enum State<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Cached<'a> {
     pub values: &'a Values,
-    /// Set if its only key has just been looked up.
-    pub seen: Option<Option<Entry<'a>>>,
+    pub seen: Seen<'a>,
+}
+
+/// What has just been learnt of a job's only key, which has no line.
+#[derive(Clone, Copy)]
+pub(crate) enum Seen<'a> {
+    Nothing,
+    Uncached,
+    Committed(Option<Entry<'a>>),
 }
 
 /// For one execution of one job.
@@ -137,13 +144,10 @@ impl<'a, O: Operation> View<'a, '_, O> {
     #[inline(always)]
     fn state(&self, hash: KeyHash, key: &[u8], may_precede: bool) -> State<'a> {
         let queues = self.queues;
-        let cached = || {
-            self.cached.seen.unwrap_or_else(|| self.cached.values.peek(self.ownership.number, hash.full, key))
-        };
-        let committed = match queues.lines.loaded(hash, key) {
-            Some(Ok(value)) => State::Known(value.as_ref().map(entry_of), Dependency::None),
-            Some(Err(error)) => State::Unreadable(error),
-            None => cached().map_or(State::Missing, |entry| State::Known(Some(entry), Dependency::None)),
+        let committed = match self.cached.seen {
+            Seen::Committed(entry) => State::Known(entry, Dependency::None),
+            Seen::Uncached => State::Missing,
+            Seen::Nothing => committed(queues, self.cached.values, self.ownership.number, hash, key),
         };
         let Some((write, batch)) = queues.pending(hash, key) else { return committed };
         let pending = write.value.as_ref().map(entry_of);
@@ -164,6 +168,23 @@ impl<'a, O: Operation> View<'a, '_, O> {
     }
 }
 
+#[inline(never)]
+fn committed<'a, O: Operation>(
+    queues: &'a Queues<O>,
+    values: &'a Values,
+    owner: u32,
+    hash: KeyHash,
+    key: &[u8],
+) -> State<'a> {
+    match queues.lines.loaded(hash, key) {
+        Some(Ok(value)) => State::Known(value.as_ref().map(entry_of), Dependency::None),
+        Some(Err(error)) => State::Unreadable(error),
+        None => values
+            .peek(owner, hash.full, key)
+            .map_or(State::Missing, |entry| State::Known(Some(entry), Dependency::None)),
+    }
+}
+
 impl<O: Operation> Queues<O> {
     /// S4: what a job depends on if it saw the newest state of all its keys.
     pub fn newest_batch(&self, job: &Job<O>) -> Dependency {
@@ -172,6 +193,12 @@ impl<O: Operation> Queues<O> {
             written_by.max(self.last_involving(job.session, hash))
         });
         batches.fold(Dependency::None, Ord::max)
+    }
+
+    /// Whether the job's only key has just one state, the committed one, and nothing else bears on the job.
+    #[inline(always)]
+    pub fn is_settled_for(&self, job: &Job<O>, hash: KeyHash) -> bool {
+        job.refusal.is_none() && !self.staged.may_concern(hash) && !self.flying.may_concern(hash)
     }
 
     /// The later batch in which this session has a job on this key. Its next must not finish before that.

@@ -133,11 +133,6 @@ impl Connection {
         self.input.borrow_mut().set_limits(limits);
     }
 
-    #[inline]
-    pub fn prefetch_place(&self, ticket: Ticket) {
-        self.output.borrow().prefetch_place(ticket);
-    }
-
     /// The client has given up, unless it closed only its sending half.
     pub fn has_hung_up(&self) -> bool {
         self.stream.borrow().as_ref().is_none_or(Stream::has_hung_up)

@@ -180,11 +180,6 @@ impl Output {
         self.next_ticket() - 1
     }
 
-    #[inline]
-    pub fn prefetch_place(&self, ticket: Ticket) {
-        self.places.get(ticket.wrapping_sub(self.first) as usize).inspect(|&place| prefetch(place));
-    }
-
     /// Returns whether there is now more to write.
     #[inline]
     pub fn fill(&mut self, ticket: Ticket, reply: Encoded) -> bool {

@@ -31,7 +31,6 @@ pub async fn read_requests(front: Rc<Front>, rotation: usize) {
     let rotation = &clients.rotations[rotation];
     let (mut group, mut effort, time_slice) = (Vec::new(), 0, TimeSlice::default());
     let next = || rotation.to_visit.borrow_mut().pop_front();
-    let per_turn = std::env::var("K_TURN").map_or(REQUESTS_PER_TURN, |it| it.parse().unwrap());
     loop {
         rotation.visit_wanted.until(|| !rotation.to_visit.borrow().is_empty()).await;
         if time_slice.is_over() {
@@ -65,7 +64,7 @@ pub async fn read_requests(front: Rc<Front>, rotation: usize) {
             charge(&front, &connection, connection.buffered_bytes());
             let bytes = clients.bytes().saturating_sub(before + requests * OPERATION_BYTES);
             effort += REQUESTS_PER_SOCKET + requests + bytes / BYTES_PER_REQUEST;
-            if effort >= per_turn {
+            if effort >= REQUESTS_PER_TURN {
                 effort = 0;
                 next_turn().await;
             }

@@ -52,6 +52,7 @@ impl<O: Operation> Lines<O> {
 
     /// Gives a running job another key. Returns whether it is first in that key's line too.
     pub fn widen(&mut self, position: usize, hash: KeyHash, key: Key) -> bool {
+        self.line_up(hash);
         let line = self.find_or_open(hash, &key);
         let Waiting { job, lines, .. } = &mut self.waiting[position];
         job.hashes.push(hash);
