@@ -89,6 +89,6 @@ fn others_at_our_address(node: &Node) -> Vec<(NodeId, bool)> {
     let (view, setup) = (node.control.view(), &node.setup);
     let others =
         view.nodes().iter().filter(|other| other.id != setup.id && other.address == setup.config.advertise);
-    let has_joined = |state| matches!(state, State::Active | State::Unreachable);
+    let has_joined = |state| matches!(state, State::Active | State::Unreachable | State::Slow);
     others.map(|other| (other.id, other.workers.iter().any(|it| has_joined(it.state)))).collect()
 }

@@ -93,9 +93,12 @@ impl<H: Holder> ControlLoop<H> {
     fn tick(&mut self, due: Instant) -> Duration {
         let shared = self.shared.clone();
         self.lateness.note(due, now());
-        let is_reporting = self.meter.sample(&shared, &*self.holder);
+        let is_reporting = self.meter.sample(&shared, &*self.holder, due);
         if is_reporting && !self.seating.is_current(&shared.pool) {
             (self.seating, self.followed) = (Rc::new(Seating::of(&shared.pool)), None);
+        }
+        if is_reporting {
+            self.rounds.judge_members();
         }
         if is_reporting || !self.mover.is_content() {
             self.mover.attend();

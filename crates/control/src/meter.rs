@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tenure_host::{Instant, now, time_behind, time_busy};
+use tenure_host::{Instant, now, time_behind, time_busy, time_running};
 use tenure_pool::{PartitionId, Pool};
 
 use crate::board::cell::REPORT_BYTES;
 use crate::board::report::{Effort, LEAST_HOT_RATE, LIST_LIMIT, Limit, Rate, Report, Visits};
 use crate::holder::Holder;
+use crate::promptness::Delays;
 use crate::shared::Shared;
 use crate::succession::timing::{BEAT, LONGEST};
 
@@ -93,6 +94,8 @@ pub struct Meter {
     traffic: Gauge,
     behind: Gauge,
     busy: Gauge,
+    running: Gauge,
+    delays: Delays,
     gauges: Vec<PartitionGauges>,
 }
 
@@ -106,6 +109,10 @@ fn micros_behind() -> u64 {
 
 fn micros_busy() -> u64 {
     time_busy().as_micros() as u64
+}
+
+fn micros_running() -> u64 {
+    time_running().as_micros() as u64
 }
 
 impl Meter {
@@ -124,6 +131,8 @@ impl Meter {
             traffic,
             behind,
             busy: Gauge::new(micros_busy()),
+            running: Gauge::new(micros_running()),
+            delays: Delays::default(),
             gauges,
         }
     }
@@ -133,9 +142,10 @@ impl Meter {
         self.busy_at.is_some_and(|then| then.elapsed() < LONGEST)
     }
 
-    /// At each tick. True if it has made a new report. A flare is reported at once: until the slot has relays, every
+    /// At each tick, which was `due`. True if it has made a new report. A flare is reported at once: until the slot has relays, every
     /// millisecond adds several to a backlog.
-    pub fn sample(&mut self, shared: &Shared, holder: &impl Holder) -> bool {
+    pub fn sample(&mut self, shared: &Shared, holder: &impl Holder, due: Instant) -> bool {
+        self.delays.note(due.elapsed() + shared.round_trip.get());
         let latest = holder.take_slot_requests();
         latest.iter().for_each(|&(slot, requests)| *self.slots.entry(slot).or_default() += requests);
         let seconds = std::mem::replace(&mut self.looked_at, now()).elapsed().max(BEAT).as_secs_f32();
@@ -175,8 +185,9 @@ impl Meter {
         self.traffic = self.traffic.sample(pool_bytes(&shared.pool), seconds);
         self.behind = self.behind.sample(micros_behind(), seconds);
         self.busy = self.busy.sample(micros_busy(), seconds);
+        self.running = self.running.sample(micros_running(), seconds);
 
-        let Meter { gauges, traffic, behind, busy, .. } = self;
+        let Meter { gauges, traffic, behind, busy, running, delays, .. } = self;
         let report = &mut *shared.heartbeat.report.borrow_mut();
         let counts_pool_work = shared.log.view().plan.counts_pool_work;
         let rate = |PartitionGauges { partition, requests, pool_work }: &_| {
@@ -187,7 +198,9 @@ impl Meter {
         report.requests_per_second =
             gauges.iter().map(|latest| latest.requests.latest_per_second).sum::<f32>() as u32;
         let limit = limit(behind, busy, holder.unfinished_requests(), report.requests_per_second);
-        report.effort = Effort { limit, counts_pool_work };
+        let [busy_percent, running_percent] = [busy, running].map(|micros| (micros.per_second / 1e4) as u8);
+        report.effort = Effort { limit, counts_pool_work, busy_percent, running_percent };
+        report.promptness = delays.promptness();
         report.pool_bytes_per_second = traffic.per_second as u64;
         report.busy_slots = busiest(slots, seconds);
         if report.requests_per_second > 0 || !report.busy_slots.is_empty() {

@@ -12,6 +12,7 @@ use tenure_pool::{Lane, Lease, Leases, MemberId, PoolError};
 
 use crate::board;
 use crate::shared::Shared;
+use crate::slow_members::SlowMembers;
 use crate::succession::Watch;
 use crate::succession::timing::{BEAT, SILENCE};
 
@@ -27,14 +28,15 @@ pub struct Rounds {
     reading: RefCell<BTreeSet<MemberId>>,
     /// The members whose last round was refused at once, or reset.
     refusing: RefCell<BTreeSet<MemberId>>,
+    slow_members: RefCell<SlowMembers>,
     /// Held so that a takeover need not claim one first. `None` while it is being claimed.
     ready: RefCell<BTreeMap<MemberId, Option<Rc<Lease>>>>,
 }
 
 impl Rounds {
     pub fn new(shared: Rc<Shared>, leases: Leases) -> Rc<Rounds> {
-        let (beating, reading, refusing, ready) = Default::default();
-        Rc::new(Rounds { shared, leases, beating, reading, refusing, ready })
+        let (beating, reading, refusing, slow_members, ready) = Default::default();
+        Rc::new(Rounds { shared, leases, beating, reading, refusing, slow_members, ready })
     }
 
     pub fn is_beating_on(&self, member: MemberId) -> bool {
@@ -79,6 +81,7 @@ impl Rounds {
             try_join(shared.heartbeat.beat_on(member), try_join_all(wards.into_iter().map(read))).await?;
         if has_landed {
             shared.round_trip.update(|least| (least + least / FORGETTING).min(began.elapsed()));
+            self.slow_members.borrow_mut().note_beat(member, began.elapsed(), now());
             shared.with_watch(|watch| watch.handle_round(member, beats, now()));
             shared.news.notify();
             self.prepare(member);
@@ -87,6 +90,17 @@ impl Rounds {
             self.ready.borrow_mut().remove(&member);
         }
         Ok(())
+    }
+
+    /// Tells the pool, and the next report, what the beats have shown of the members.
+    pub fn judge_members(&self) {
+        let (pool, mut slow_members) = (&self.shared.pool, self.slow_members.borrow_mut());
+        // With one copy there is no choice.
+        if pool.layout().copies > 1 {
+            let usual = slow_members.review(now());
+            pool.note_speeds(&Vec::from_iter(slow_members.slow()), usual);
+            self.shared.heartbeat.report.borrow_mut().slow_member = slow_members.slow().next().map(|it| it.0);
+        }
     }
 
     pub fn keep_leases_on(&self, members: &[MemberId]) {

@@ -58,9 +58,15 @@ pub enum State {
     /// Only in plans: no other node reaches its address. While any worker is active, it hands over all that it has, and
     /// is the last of heirs.
     Unreachable,
+    /// Only in plans: it keeps clients waiting far longer than the others do (M4). It is shunned in the same way.
+    Slow,
 }
 
 impl State {
+    pub fn is_shunned(self) -> bool {
+        matches!(self, State::Unreachable | State::Slow)
+    }
+
     /// The state of those among `workers` that are given partitions. Somebody must own the keys.
     pub(crate) fn of_receivers<'a>(mut workers: impl Iterator<Item = &'a Rc<Worker>>) -> State {
         if workers.any(|worker| worker.state == State::Active) { State::Active } else { State::Unreachable }

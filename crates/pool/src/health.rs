@@ -18,6 +18,8 @@ use crate::{Lane, MemberId, Pool, PoolError, STAMP_BYTES};
 
 /// After this long, whoever waits for a member has it tested, and asks another if that can answer too.
 pub const SECOND_CHOICE_AFTER: Duration = Duration::from_millis(15);
+/// Even a prompt member now and then takes this long.
+const SOONEST_HEDGE: Duration = Duration::from_millis(1);
 /// A member lags if it takes this long, and [`LAG_FACTOR`] times as long as its partner's slowest recent sync.
 const LEAST_LAG: Duration = Duration::from_millis(60);
 const LAG_FACTOR: u32 = 4;
@@ -53,6 +55,11 @@ impl Member {
         }
     }
 
+    #[inline]
+    pub fn is_stalled_on(&self, link: &Link) -> bool {
+        link.answered_at() < self.overdue_at.get() && link.is_owed_replies()
+    }
+
     pub fn is_silent(&self) -> bool {
         !self.is_lost() && self.admitted.is_silent([Lane::Request as usize, Lane::Bulk as usize])
     }
@@ -63,6 +70,23 @@ impl Pool {
     #[inline]
     pub fn health(&self, member: MemberId) -> Health {
         self.0.members.borrow().get(&member).map_or(Health::Sound, |member| member.health())
+    }
+
+    /// M5: it works, and is to be used only for want of another. Unlike lag, that may last for good, and is no outage.
+    #[inline]
+    pub fn is_slow(&self, member: MemberId) -> bool {
+        self.0.members.borrow().get(&member).is_some_and(|member| member.is_slow.get())
+    }
+
+    /// M5: after this long, a client's read or confirmation is also sent to another member.
+    pub fn hedge_after(&self) -> Duration {
+        let usual = self.0.usual_sync.get();
+        usual.map_or(SECOND_CHOICE_AFTER, |usual| (2 * usual).clamp(SOONEST_HEDGE, SECOND_CHOICE_AFTER))
+    }
+
+    pub fn note_speeds(&self, slow: &[MemberId], usual_sync: Option<Duration>) {
+        self.0.members.borrow().values().for_each(|member| member.is_slow.set(slow.contains(&member.id)));
+        self.0.usual_sync.set(usual_sync);
     }
 
     /// Whether the member is down, or lags so far that its disk may hang for good.
@@ -93,8 +117,25 @@ impl Pool {
         self.member(member).is_ok_and(|member| member.is_silent())
     }
 
-    /// Tests each of `members` against the next, in the background.
+    /// Whether reads that wait for `member` should go to another of `holders`.
+    pub fn is_worth_leaving(&self, member: MemberId, holders: &[MemberId]) -> bool {
+        let is_failing = |member| {
+            let drawbacks = self.drawbacks(member);
+            drawbacks.health != Health::Sound || drawbacks.is_stalled
+        };
+        self.health(member) != Health::Sound || is_failing(member) && !holders.iter().copied().all(is_failing)
+    }
+
+    /// For one who has waited long for some of `members`. Those that have stalled are avoided until they answer (M5), and
+    /// each is tested against the next, in the background.
     pub fn compare(&self, members: &[MemberId]) {
+        let is_overdue =
+            |link: Link| link.is_owed_replies() && link.answered_at().elapsed() >= self.hedge_after();
+        for member in members.iter().filter_map(|&member| self.member(member).ok()) {
+            if member.admitted.live(Lane::Request as usize).is_some_and(is_overdue) {
+                member.overdue_at.set(now());
+            }
+        }
         let partners = members.iter().cycle().skip(1);
         for (&member, &partner) in members.iter().zip(partners).filter(|(member, partner)| member != partner)
         {

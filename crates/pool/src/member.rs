@@ -31,6 +31,9 @@ pub(crate) struct Member {
     /// When it was last tried.
     pub is_port_closed: Cell<bool>,
     pub is_lagging: Cell<bool>,
+    pub is_slow: Cell<bool>,
+    /// When it was last found to have kept its request link waiting.
+    pub overdue_at: Cell<Instant>,
     pub is_being_tested: Cell<bool>,
     /// In those tests.
     pub slowest_sync: Cell<Slowest>,
@@ -58,6 +61,8 @@ impl Member {
             seat_pages: RefCell::default(),
             is_port_closed: Cell::default(),
             is_lagging: Cell::default(),
+            is_slow: Cell::default(),
+            overdue_at: Cell::default(),
             is_being_tested: Cell::default(),
             slowest_sync: Cell::default(),
             syncing_since: Cell::default(),

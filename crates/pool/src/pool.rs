@@ -56,6 +56,8 @@ pub(crate) struct Shared {
     /// Notified of what should be noted at once: a start that the notes do not know, or a revocation.
     pub urgent_news: Rc<Signal>,
     pub found_lagging: Signal,
+    /// How long the median member often takes over a mutation, if that is being measured.
+    pub usual_sync: Cell<Option<Duration>>,
     pub repair_wanted_until: Cell<Option<Instant>>,
     pub reading_request: Cell<u64>,
 }
@@ -86,6 +88,7 @@ impl Pool {
             waits: RefCell::default(),
             urgent_news: Rc::default(),
             found_lagging: Signal::default(),
+            usual_sync: Cell::default(),
             repair_wanted_until: Cell::default(),
             reading_request: Cell::default(),
         }))

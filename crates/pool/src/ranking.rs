@@ -10,13 +10,17 @@ use crate::{Health, Lane, MemberId, Pool};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Drawbacks {
     pub health: Health,
+    /// M5: a request has waited long for it, and it has answered nothing since.
+    pub(crate) is_stalled: bool,
+    is_slow: bool,
     /// No frame for it is waiting to leave. A frame costs as much as thirty further verbs.
     needs_frame: bool,
 }
 
 impl Drawbacks {
     /// No member is better than one that has these.
-    pub const NONE: Drawbacks = Drawbacks { health: Health::Sound, needs_frame: false };
+    pub const NONE: Drawbacks =
+        Drawbacks { health: Health::Sound, is_stalled: false, is_slow: false, needs_frame: false };
 
     pub fn of_health_alone(self) -> Drawbacks {
         Drawbacks { health: self.health, ..Drawbacks::NONE }
@@ -32,9 +36,13 @@ impl Drawbacks {
 impl Member {
     #[inline]
     pub fn drawbacks(&self) -> Drawbacks {
-        let has_frame =
-            self.admitted.live(Lane::Request as usize).is_some_and(|link| link.is_filling_frame());
-        Drawbacks { health: self.health(), needs_frame: !has_frame }
+        let link = self.admitted.live(Lane::Request as usize);
+        Drawbacks {
+            health: self.health(),
+            is_stalled: link.as_ref().is_some_and(|link| self.is_stalled_on(link)),
+            is_slow: self.is_slow.get(),
+            needs_frame: !link.is_some_and(|link| link.is_filling_frame()),
+        }
     }
 }
 

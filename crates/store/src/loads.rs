@@ -15,7 +15,7 @@ use futures_util::future::{Either, select};
 use tenure_cache::{Served, prefetch};
 use tenure_host::{Signal, hooks, sleep, spawn};
 use tenure_partition::{Clue, Error, Found, Key, KeyHash, Nominee, Partition, QuickLookup};
-use tenure_pool::{Health, Pool, SECOND_CHOICE_AFTER};
+use tenure_pool::Pool;
 use tenure_verbs::Read;
 
 use crate::job::Job;
@@ -87,7 +87,7 @@ impl<O: Operation> Loads<O> {
             std::mem::swap(&mut wanted, &mut self.wanted.borrow_mut());
             begin_all(&mut wanted, |reading| enqueue(&mut by_member, reading));
             if next_look.is_none() && by_member.iter().any(|readings| !readings.is_empty()) {
-                next_look = Some(sleep(SECOND_CHOICE_AFTER));
+                next_look = Some(sleep(pool.hedge_after()));
             }
             let answering = poll_fn(|context| {
                 loop {
@@ -144,11 +144,13 @@ fn leave_if_lagging<O: Operation>(pool: &Pool, readings: &mut VecDeque<Reading<O
     let Some(oldest) = readings.front_mut().filter(|oldest| oldest.nominee.holders().len() > 1) else {
         return;
     };
-    if pool.health(oldest.nominee.member()) != Health::Sound {
+    let holders = oldest.nominee.holders();
+    if std::mem::replace(&mut oldest.is_old, true) {
+        pool.compare(&holders);
+    }
+    if pool.is_worth_leaving(oldest.nominee.member(), &holders) {
         hooks::probe("store: loads left a memory node that lagged");
         readings.drain(..).for_each(|reading| reading.load.take_own_task());
-    } else if std::mem::replace(&mut oldest.is_old, true) {
-        pool.compare(&oldest.nominee.holders());
     }
 }
 

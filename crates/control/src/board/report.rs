@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tenure_pool::{Level, PartitionId, newest_level};
 
 use crate::intake::FIRST_ROOM;
+use crate::promptness::Promptness;
 use crate::reach::Reach;
 use crate::worker::{Identity, State};
 
@@ -48,6 +49,10 @@ pub struct Effort {
     pub limit: Limit,
     /// Its partitions' rates include [`crate::Holder::pool_work`], as the plan asked.
     pub counts_pool_work: bool,
+    /// Of its time lately: see [`tenure_host::time_busy`].
+    pub busy_percent: u8,
+    /// Of its time lately, on a core.
+    pub running_percent: u8,
 }
 
 impl Effort {
@@ -62,7 +67,7 @@ impl Effort {
 
     #[cfg(test)]
     pub fn strained_if(is_strained: bool) -> Effort {
-        Effort { limit: if is_strained { Limit::Processor } else { Limit::None }, counts_pool_work: false }
+        Effort { limit: if is_strained { Limit::Processor } else { Limit::None }, ..Effort::default() }
     }
 }
 
@@ -118,6 +123,10 @@ pub struct Report {
     pub lacks_seats: bool,
     pub reach: Reach,
     pub visits: Visits,
+    /// M4: how long its ticks have waited for its thread, and then for the nearest memory node.
+    pub promptness: Option<Promptness>,
+    /// M5: one that it avoids.
+    pub slow_member: Option<u16>,
 }
 
 impl Report {
@@ -142,6 +151,8 @@ impl Report {
             lacks_seats: false,
             reach: Reach::default(),
             visits: Visits::None,
+            promptness: None,
+            slow_member: None,
         }
     }
 
@@ -157,7 +168,7 @@ impl Report {
 
     /// How many entries of `busiest` usually fit.
     pub(crate) fn room_for_busiest(&self, most_bytes: usize) -> usize {
-        const OTHER_FIELDS_BYTES: usize = 84;
+        const OTHER_FIELDS_BYTES: usize = 91;
         (most_bytes - OTHER_FIELDS_BYTES - self.identity.address.len()) / 3
     }
 
@@ -179,6 +190,7 @@ impl Report {
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
+    use crate::Delay;
     use crate::worker::{MAX_ADDRESS_BYTES, NodeId, ProcessId};
 
     pub fn largest_report() -> Report {
@@ -193,6 +205,12 @@ pub(crate) mod tests {
             disputes: vec![Dispute { partitions: 16383..16384, is_here: true }; LIST_LIMIT],
             busiest: vec![(16383, Rate(200)); 100],
             reach: Reach::largest(),
+            promptness: Some(Promptness {
+                mostly: Delay::default(),
+                often: Delay::default(),
+                seldom: Delay::default(),
+            }),
+            slow_member: Some(u16::MAX),
             ..Report::new(Identity { node: NodeId(u128::MAX), process: ProcessId::new(0), address })
         }
     }

@@ -10,7 +10,7 @@ use crate::worker::{CellId, State, Worker};
 enum Role {
     Absent,
     Receiver(Bin),
-    /// Hands over all that it has: it is leaving, or unreachable.
+    /// Hands over all that it has: it is leaving, unreachable or slow.
     Leaver,
     /// Would be a receiver, but is given nothing new for now.
     Excluded,
@@ -34,7 +34,7 @@ impl Fleet {
                     fleet.receivers.push(cell);
                     Role::Receiver(fleet.receivers.len() - 1)
                 }
-                State::Leaving | State::Unreachable => Role::Leaver,
+                State::Leaving | State::Unreachable | State::Slow => Role::Leaver,
                 _ => Role::Joiner,
             });
         }

@@ -1,7 +1,7 @@
 //! The planner: one thread of the elected worker's node, which turns the board and the seats into plans. It balances,
 //! names relays and publishes the map. It takes nothing from anyone.
 //!
-//! Its [`membership`] says who is there, [`reachability`] who can have clients, and its [`survey`] who really owns what. The [`assignments`] keep a goal for each
+//! Its [`membership`] says who is there, [`reachability`] who can have clients, [`slowness`] who should have none, and its [`survey`] who really owns what. The [`assignments`] keep a goal for each
 //! partition, which [`balance`] revises if there is [`need`], and turns goals into [`moves`] as fast as receivers and the
 //! [`pace`] allow. The [`publisher`] copies each plan to the keepers. A new planner needs nothing from the last but the plan.
 
@@ -19,6 +19,7 @@ mod publisher;
 mod reachability;
 mod relays;
 mod seniority;
+mod slowness;
 mod strain;
 mod survey;
 mod term;

@@ -26,7 +26,7 @@ impl fmt::Display for Reason {
         formatter.write_str(match self {
             Reason::Election => "a new planner found the fleet uneven",
             Reason::Join => "workers have joined, or can take their share again",
-            Reason::Leave => "workers are leaving, have failed or cannot be reached",
+            Reason::Leave => "workers are leaving, have failed, are slow or cannot be reached",
             Reason::Takeover => "a takeover left the fleet uneven",
             Reason::Shortage(_) => "a worker is short of capacity",
         })

@@ -52,7 +52,7 @@ impl Reachability {
     pub fn new(workers: &Workers) -> Reachability {
         let record = |worker: &Rc<Worker>| {
             let standing = match worker.state {
-                State::Active => Standing::Trusted,
+                State::Active | State::Slow => Standing::Trusted,
                 State::Unreachable => Standing::Unreachable,
                 _ => return None,
             };

@@ -20,6 +20,7 @@ use super::publisher::Publisher;
 use super::reachability::Reachability;
 use super::relays::HotSlots;
 use super::seniority::Seniority;
+use super::slowness::Slowness;
 use super::strain::Strain;
 use super::survey::{Finding, Survey};
 use super::vitals::Vitals;
@@ -66,6 +67,7 @@ pub struct Term {
     counts_pool_work: bool,
     exclusions: Exclusions,
     reachability: Reachability,
+    slowness: Slowness,
     fleet: Fleet,
     fleet_changed_at: Instant,
     gathering_since: Instant,
@@ -96,6 +98,7 @@ impl Term {
             counts_pool_work: plan.counts_pool_work,
             exclusions: Exclusions::default(),
             reachability: Reachability::new(&plan.workers),
+            slowness: Slowness::new(&plan.workers),
             fleet: Fleet::default(),
             fleet_changed_at: now(),
             gathering_since: now(),
@@ -256,6 +259,7 @@ impl Term {
         let mut workers = membership.workers(|cell| named[cell as usize]);
         let reports = membership.reports().map(|(_, report)| report);
         self.reachability.review(&mut workers, reports, |cell| named[cell as usize], now());
+        self.slowness.review(&mut workers, membership.reports(), now());
         self.exclusions.review(membership.reports().map(|(_, report)| report), now());
         let mut fleet = Fleet::new(&workers, |worker| self.exclusions.has(worker.identity.node));
         if fleet.receivers().is_empty() {

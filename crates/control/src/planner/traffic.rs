@@ -16,6 +16,11 @@ const LEAST_LOAD: f64 = IDLE_LOAD / 3.0;
 /// A worker's running means still show a spell of saturation for as long again as it lasted, up to this.
 const LONGEST_RECOVERY: Duration = Duration::from_secs(3);
 
+pub fn is_busy<'a>(reports: impl Iterator<Item = &'a Report> + Clone) -> bool {
+    let total: f64 = reports.clone().map(|report| f64::from(report.requests_per_second)).sum();
+    total > LEAST_LOAD * reports.count() as f64
+}
+
 struct Saturation {
     began: Instant,
     forgotten_at: Instant,
@@ -34,8 +39,7 @@ impl Traffic {
         reports: impl Iterator<Item = (CellId, &'a Report)> + Clone,
         now: Instant,
     ) {
-        let total: f64 = reports.clone().map(|(_, report)| f64::from(report.requests_per_second)).sum();
-        self.is_busy = total > LEAST_LOAD * reports.clone().count() as f64;
+        self.is_busy = is_busy(reports.clone().map(|(_, report)| report));
         let limited = reports.clone().filter(|(_, report)| report.effort.limit != Limit::None);
         self.limited = limited.map(|(cell, _)| cell).collect();
         for (cell, _) in reports.filter(|(_, report)| report.effort.is_saturated()) {

@@ -56,9 +56,9 @@ pub fn watched_ranges(plan: &Plan, seating: &Seating, me: CellId, identity: &Ide
     };
     let mine = ring.iter().position(|&(_, cell)| cell == me).expect("it was added");
     // What it took would have to be handed on again, so it lets every other heir go first.
-    let is_unreachable = plan.workers.get(&me).is_some_and(|worker| worker.state == State::Unreachable);
+    let is_shunned = plan.workers.get(&me).is_some_and(|worker| worker.state.is_shunned());
     let has_betters = State::of_receivers(plan.workers.values()) == State::Active;
-    let handicap = if is_unreachable && has_betters { 2 * HEIRS } else { 0 };
+    let handicap = if is_shunned && has_betters { 2 * HEIRS } else { 0 };
     let lot = plan.placements.len().div_ceil(ring.len() * HEIRS);
 
     let mut watched_ranges = Vec::new();

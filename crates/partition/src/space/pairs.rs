@@ -49,7 +49,7 @@ impl Space {
         let pool = &self.segments.pool;
         let mut members = pool.seats(partition);
         if let Some(pair) = self.balanced_pair(partition, &members)
-            && pair.iter().all(|&member| self.is_fit(member))
+            && pair.iter().all(|&member| self.is_fit(member) && !pool.is_slow(member))
             && pool.sharing(&pair) == Sharing::Nothing
         {
             return Members::from_slice(&pair);
@@ -57,7 +57,8 @@ impl Space {
         let &[first, second, third] = &members[..] else { return members };
         let drawbacks = |pair: &[MemberId; 2]| {
             let health = pair.map(|member| pool.health(member));
-            (!self.may_pair(pair), health[0].max(health[1]), health[0].min(health[1]), pool.sharing(pair))
+            let health = (health[0].max(health[1]), health[0].min(health[1]));
+            (!self.may_pair(pair), health, pool.sharing(pair), self.has_slow(pair))
         };
         let pairs = [[first, second], [first, third], [second, third]];
         members = Members::from_slice(&pairs.into_iter().min_by_key(drawbacks).expect("there are three"));
@@ -238,7 +239,20 @@ impl Space {
     /// Whether new writes must leave `members`, or would be better on a pair that has room.
     #[inline]
     pub fn has_fitter_pair(&self, partition: PartitionId, members: &[MemberId]) -> bool {
-        !self.may_pair(members) || self.has_healthier_pair(partition, members)
+        !self.may_pair(members)
+            || self.has_healthier_pair(partition, members)
+            || self.has_slow(members) && self.has_quicker_pair(partition)
+    }
+
+    #[inline]
+    fn has_slow(&self, members: &[MemberId]) -> bool {
+        members.iter().any(|&member| self.segments.pool.is_slow(member))
+    }
+
+    /// M5: a slow member is only not a usual one. So it still gets segments once the others are crowded, and keeps its survivors.
+    fn has_quicker_pair(&self, partition: PartitionId) -> bool {
+        let is_ready = |&member: &MemberId| self.is_fit(member) && self.has_room(member);
+        self.best_pair(partition).is_some_and(|pair| !self.has_slow(&pair) && pair.iter().all(is_ready))
     }
 
     #[inline]

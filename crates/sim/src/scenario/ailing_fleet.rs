@@ -22,7 +22,7 @@ fn is_on(machine: MachineId, identity: &Identity) -> bool {
     identity.address.starts_with(&format!("{}:", machine.ip()))
 }
 
-fn owns_any(view: &View, machine: MachineId) -> bool {
+pub fn owns_any(view: &View, machine: MachineId) -> bool {
     let mut routes = (0..view.partitions() as u16).filter_map(|partition| view.route(partition));
     routes.any(|route| is_on(machine, &route.owner.identity))
 }
@@ -150,7 +150,7 @@ impl Cluster {
     }
 
     /// Whether the plan is ever as `is_so` says, within `span`.
-    async fn plan_comes_to(&self, span: Duration, is_so: impl Fn(&View) -> bool) -> Result<bool, String> {
+    pub async fn plan_comes_to(&self, span: Duration, is_so: impl Fn(&View) -> bool) -> Result<bool, String> {
         let (pool, deadline) = (self.open_pool().await?, self.world.now() + span);
         while self.world.now() < deadline {
             if is_so(&inspect(&pool).await.map_err(|error| error.to_string())?.view) {

@@ -330,6 +330,7 @@ impl Recipe {
             "S4.lease" => Recipe::Drill(Drill::DeposedWriter),
             "C12" => Recipe::Readers,
             "C12.early" => Recipe::Drill(Drill::LateConfirmation),
+            "M4" | "M4.alone" | "M5" => Recipe::Drill(Drill::SlowNodes),
             "C5.giver" | "M3.unread" => Recipe::Drill(Drill::TalkativeGiver),
             "C2.lease" | "C2.trust" | "C4.unasked" | "C6.boot" | "C12.one" | "C12.untrusted" => {
                 Recipe::Drill(Drill::ForgottenHeir)

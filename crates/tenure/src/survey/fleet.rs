@@ -1,9 +1,11 @@
 //! What is wrong with a fleet whose nodes all beat.
 
+use std::collections::BTreeMap;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
 use tenure_control::{Node, Report, State};
+use tenure_pool::{MemberId, Pool};
 
 use super::Board;
 
@@ -41,6 +43,25 @@ pub(super) fn warnings(board: &Board) -> Vec<String> {
         ));
     }
     warnings
+}
+
+pub(super) fn slow_nodes(pool: &Pool, board: &Board) -> Vec<String> {
+    let slow = board.now.view.workers().filter(|it| it.state == State::Slow && board.beats(it.occupant.cell));
+    let workers = slow.map(|worker| &worker.identity.address).map(|address| {
+        format!("compute node {address} is far slower than the others, and is given no keys; check its CPU and network")
+    });
+    let mut accusers = BTreeMap::<_, usize>::new();
+    for (_, report) in board.now.reports.iter().filter(|&(&cell, _)| board.beats(cell)) {
+        report.slow_member.inspect(|&member| *accusers.entry(MemberId(member)).or_default() += 1);
+    }
+    let members = accusers.into_iter().map(|(member, count)| {
+        let address = pool.address(member).unwrap_or_default();
+        format!(
+            "memory node {address} is far slower than the others for {count} of the compute nodes, and is avoided; \
+             check its CPU, disk and network"
+        )
+    });
+    workers.chain(members).collect()
 }
 
 fn accepts(address: &str) -> bool {

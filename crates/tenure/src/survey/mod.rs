@@ -68,6 +68,8 @@ pub struct Survey {
     hot_keys: Vec<HotKey>,
     /// No compute node plans, or one cannot be reached. Any of these makes `ok` false.
     fleet_warnings: Vec<String>,
+    /// Nodes that are avoided for being slow. Every key is served all the same.
+    slow_node_warnings: Vec<String>,
     /// Why nothing is known of the compute nodes, if so.
     board_error: Option<String>,
 }
@@ -181,6 +183,7 @@ impl Surveyor {
             hot_slots: Vec::new(),
             hot_keys: Vec::new(),
             fleet_warnings: Vec::new(),
+            slow_node_warnings: Vec::new(),
             board_error: None,
         };
         match Board::watch(pool).await {
@@ -212,6 +215,7 @@ impl Survey {
         self.compute_nodes.sort_by(|left, right| left.address.cmp(&right.address));
         self.hot_slots = board.hot_slots(pool);
         self.fleet_warnings = fleet::warnings(board);
+        self.slow_node_warnings = fleet::slow_nodes(pool, board);
         self.ok = self.partitions.served == self.partitions.total
             && self.fleet_warnings.is_empty()
             && self.partitions.short_of_seats + self.partitions.unchecked == 0
@@ -285,6 +289,7 @@ impl Board {
             () if reports.is_empty() => "silent",
             () if any_is(State::Leaving) => "leaving",
             () if any_is(State::Unreachable) => "unreachable",
+            () if any_is(State::Slow) => "slow",
             () if any_is(State::Joining) => "joining",
             () => "active",
         };

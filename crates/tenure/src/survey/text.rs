@@ -64,6 +64,7 @@ impl Display for Survey {
             .chain(&self.host_warning)
             .chain(&self.member_warning)
             .chain(&self.fleet_warnings)
+            .chain(&self.slow_node_warnings)
             .chain(&self.board_error)
             .try_for_each(|error| writeln!(formatter, "! {error}"))?;
         // The list that can be long comes last, where a short terminal cuts it.

@@ -21,6 +21,7 @@ mod rot;
 mod runs;
 mod seats;
 mod server;
+mod slow_nodes;
 mod stranding;
 mod suspensions;
 mod twins;
@@ -169,6 +170,8 @@ pub enum Drill {
     FewClocks,
     /// A drill: a compute node's clocks stand still through a pause
     StoppedClock,
+    /// A drill: nodes stutter, all together and then alone, and only one that does so alone may be avoided
+    SlowNodes,
     /// A drill: all clocks go back after a field of a hash was seen to have expired
     ExpiredField,
 }
@@ -189,7 +192,7 @@ impl Drill {
             NewerSeats => None,
             ExpiredField => None,
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove => Some(2),
-            LaggingCheck | StoppedInADrain | OldDiskThenLoss => Some(2),
+            SlowNodes | LaggingCheck | StoppedInADrain | OldDiskThenLoss => Some(2),
             LargeIndex | SharedNames | Repeats | Pages | Merges => None,
             StaleDeclaration | UnpublishedDeclaration => Some(2),
             RestartBesideTheDead | MissedByOne | WronglySuspended | LiftedInPart => Some(2),
@@ -235,6 +238,9 @@ impl Drill {
         setup.pool.partitions = Some(partitions);
         setup.pool.hash_bits.take_if(|_| matches!(self, Drill::LargeIndex | Drill::OldDiskThenLoss));
         setup.pool.segment_bytes = Some(segment_bytes);
+        if self == Drill::SlowNodes {
+            slow_nodes::apply(setup);
+        }
         if matches!(self, Drill::WrongClock | Drill::FewClocks | Drill::StoppedClock | Drill::ExpiredField) {
             setup.wall_skew_ms = 0;
         }
@@ -304,6 +310,7 @@ impl Drill {
             Drill::FewClocks => clocks::keep_keys_in_doubt(cluster).await,
             Drill::StoppedClock => clocks::set_deadlines_after_a_pause(cluster).await,
             Drill::ExpiredField => clocks::keep_fields_expired(cluster).await,
+            Drill::SlowNodes => cluster.avoids_slow_nodes().await,
             Drill::TwoLosses => losses::two_losses(cluster).await,
             Drill::RottenRecords => cluster.cast(&Cues::default(), rot::own_rotten_records).await,
             Drill::SharedNames => hidden::share_names(cluster).await,
