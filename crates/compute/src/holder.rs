@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_control::{Holder, NodeId};
+use tenure_control::{Bars, Holder, NodeId};
 use tenure_front::Heat;
 use tenure_owner::Owner;
 use tenure_pool::{PartitionId, Pool};
@@ -59,6 +59,10 @@ impl Holder for StoreHolder {
 
     fn take_passed_on(&self) -> bool {
         self.heat.has_passed_on.take()
+    }
+
+    fn bars(&self) -> Bars {
+        Bars(self.heat.barred_parts.get())
     }
 
     fn has_bound_its_address(&self) -> bool {

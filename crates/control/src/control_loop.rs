@@ -181,6 +181,7 @@ impl<H: Holder> ControlLoop<H> {
             self.follower.note_plan(&plan);
             self.mover.follow(&plan);
         }
+        shared.with_watch(|watch| watch.handle_bars(self.holder.bars()));
         let actions = shared.with_watch(|watch| watch.poll_actions(|at| self.mover.local(at), now()));
         actions.into_iter().for_each(|(partition, action)| self.mover.act(partition, action));
         let watch = shared.watch.borrow();

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tenure_pool::{PartitionId, Pool};
 
+use crate::bars::Bars;
 use crate::worker::NodeId;
 
 /// One worker's partitions. At most one of the asynchronous calls is pending for a partition, and none but
@@ -51,6 +52,10 @@ pub trait Holder: 'static {
     /// Whether it has had a client's request to pass on to another node.
     fn take_passed_on(&self) -> bool {
         false
+    }
+
+    fn bars(&self) -> Bars {
+        Bars::default()
     }
 
     /// Whether no other process can have the advertised address while this one runs, as it can a name or a proxy's.

@@ -12,6 +12,7 @@
 //!
 //! `succession` alone decides who takes over. `control_loop` drives it, and the `mover` does what it and the plan ask.
 
+mod bars;
 mod board;
 mod control;
 mod control_loop;
@@ -40,6 +41,7 @@ mod testing;
 mod view;
 mod worker;
 
+pub use bars::Bars;
 pub use board::report::{Dispute, Effort, Limit, Rate, Report};
 pub use control::{AddressTooLong, Control};
 pub use holder::Holder;

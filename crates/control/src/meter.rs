@@ -189,6 +189,7 @@ impl Meter {
 
         let Meter { gauges, traffic, behind, busy, running, delays, .. } = self;
         let report = &mut *shared.heartbeat.report.borrow_mut();
+        report.bars = holder.bars();
         let counts_pool_work = shared.log.view().plan.counts_pool_work;
         let rate = |PartitionGauges { partition, requests, pool_work }: &_| {
             (*partition, requests.per_second + if counts_pool_work { pool_work.per_second } else { 0.0 })

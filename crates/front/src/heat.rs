@@ -61,6 +61,8 @@ pub struct Heat {
     pub has_given_a_map: Cell<bool>,
     /// Likewise: a client's request had to go to another node.
     pub has_passed_on: Cell<bool>,
+    /// M6: one bit for each of 128 equal runs of slots, if an open connection has refused one of them.
+    pub barred_parts: Cell<u128>,
     until_sample: Cell<u32>,
     tally: RefCell<Tally>,
     /// The slots of the keys that were above [`SHARING_RATE`] in the last window.

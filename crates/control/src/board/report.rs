@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tenure_pool::{Level, PartitionId, newest_level};
 
+use crate::bars::Bars;
 use crate::intake::FIRST_ROOM;
 use crate::promptness::Promptness;
 use crate::reach::Reach;
@@ -127,6 +128,7 @@ pub struct Report {
     pub promptness: Option<Promptness>,
     /// M5: one that it avoids.
     pub slow_member: Option<u16>,
+    pub bars: Bars,
 }
 
 impl Report {
@@ -153,6 +155,7 @@ impl Report {
             visits: Visits::None,
             promptness: None,
             slow_member: None,
+            bars: Bars::default(),
         }
     }
 
@@ -169,7 +172,8 @@ impl Report {
     /// How many entries of `busiest` usually fit.
     pub(crate) fn room_for_busiest(&self, most_bytes: usize) -> usize {
         const OTHER_FIELDS_BYTES: usize = 91;
-        (most_bytes - OTHER_FIELDS_BYTES - self.identity.address.len()) / 3
+        let bars_bytes = self.bars.0.checked_ilog2().unwrap_or(0) as usize / 7;
+        most_bytes.saturating_sub(OTHER_FIELDS_BYTES + self.identity.address.len() + bars_bytes) / 3
     }
 
     pub(super) fn encode(&self, most_bytes: usize) -> Vec<u8> {
@@ -178,8 +182,13 @@ impl Report {
             return bytes;
         }
         let mut shorter = self.clone();
-        if shorter.busiest.is_empty() && shorter.disputes.pop().is_none() {
-            shorter.busy_slots.pop().expect("the other fields are bounded");
+        if shorter.busiest.is_empty()
+            && shorter.disputes.pop().is_none()
+            && shorter.busy_slots.pop().is_none()
+        {
+            (shorter.bars, shorter.promptness, shorter.slow_member) = Default::default();
+            shorter.pool_bytes_per_second = self.pool_bytes_per_second.min(u32::MAX.into());
+            assert_ne!(shorter, *self, "the other fields are bounded");
         }
         // An entry takes two bytes or more.
         shorter.busiest.truncate(self.busiest.len().saturating_sub((bytes.len() - most_bytes).div_ceil(2)));
@@ -211,6 +220,7 @@ pub(crate) mod tests {
                 seldom: Delay::default(),
             }),
             slow_member: Some(u16::MAX),
+            bars: Bars(u128::MAX),
             ..Report::new(Identity { node: NodeId(u128::MAX), process: ProcessId::new(0), address })
         }
     }

@@ -129,6 +129,7 @@ mod tests {
                     promptness: Some(Promptness { mostly: Duration::from_millis(1).into(), often, seldom }),
                     effort: Effort { running_percent, busy_percent, ..Effort::default() },
                     partitions: 1,
+                    requests_per_second: 1000,
                     other_rate: Rate::new(1000.0),
                     ..Report::new(worker(cell, State::Active).identity)
                 }

@@ -26,6 +26,7 @@ use tenure_host::Instant;
 use tenure_partition::SeatState;
 use tenure_pool::{MemberId, Members, PartitionId};
 
+use crate::bars::Bars;
 use crate::board::cell::Beat;
 use crate::seating::Seating;
 use crate::view::View;
@@ -119,6 +120,7 @@ pub struct Watch {
     heard_beats: HeardBeats,
     cases: BTreeMap<PartitionId, Case>,
     unsettled: usize,
+    bars: Bars,
 }
 
 impl Watch {
@@ -126,6 +128,7 @@ impl Watch {
         let (watched_ranges, opened, own_seats, heard_beats, cases) = Default::default();
         let (reach, unowned_since, unsettled) = (0, None, 0);
         let mut watch = Watch {
+            bars: Bars::default(),
             me,
             plan,
             seating,
@@ -234,6 +237,10 @@ impl Watch {
         }
     }
 
+    pub fn handle_bars(&mut self, bars: Bars) {
+        self.bars = bars;
+    }
+
     /// Where this worker must beat.
     pub fn members(&self) -> impl Iterator<Item = MemberId> {
         self.heard_beats.posts.keys().copied()
@@ -277,10 +284,11 @@ impl Watch {
             BTreeMap::from_iter(self.watched_ranges[..self.reach].iter().map(|it| (it.partitions.start, it)));
         cases.retain(|&partition, case| {
             let nearest = in_view.range(..=partition).next_back().map(|(_, &watched_range)| watched_range);
-            let rank = match nearest.filter(|watched_range| watched_range.partitions.contains(&partition)) {
-                _ if case.appointee == Some(self.me.cell) => 0,
-                Some(watched_range) => watched_range.rank(partition),
-                None => HEIRS as u32,
+            let is_barred = self.bars.cover(partition.into(), self.plan.partitions());
+            let wait = match nearest.filter(|watched_range| watched_range.partitions.contains(&partition)) {
+                _ if case.appointee == Some(self.me.cell) => Duration::ZERO,
+                Some(watched_range) => watched_range.wait(partition, is_barred),
+                None => BEAT * HEIRS as u32,
             };
             let local = local(partition);
             case.is_changing = local == Local::Changing;
@@ -290,7 +298,7 @@ impl Watch {
                     return true;
                 }
                 Local::Held => self.review_held(partition, case, now),
-                Local::Absent => self.review_absent(partition, case, BEAT * rank, now),
+                Local::Absent => self.review_absent(partition, case, wait, now),
             };
             actions.extend(action.map(|action| (partition, action)));
             !self.is_over(case, local, now)

@@ -6,9 +6,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use tenure_pool::{Members, PartitionId};
 
+use super::timing::BEAT;
 use crate::plan::Plan;
 use crate::seating::Seating;
 use crate::worker::{CellId, Identity, State};
@@ -37,6 +39,12 @@ impl WatchedRange {
             true => ((self.distance + usize::from(partition) / self.lot) % self.sharers) as u32,
             false => self.distance.min(2 * HEIRS) as u32,
         }
+    }
+
+    /// For their turns. M6: one for which the partition `is_barred` lets the next go first.
+    pub fn wait(&self, partition: PartitionId, is_barred: bool) -> Duration {
+        let deference = if is_barred && self.sharers > 1 { BEAT * 3 / 2 } else { Duration::ZERO };
+        BEAT * self.rank(partition) + deference
     }
 }
 

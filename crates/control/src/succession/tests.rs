@@ -360,3 +360,18 @@ fn a_stall_of_the_pool_takes_nothing_from_a_new_owner_that_the_plan_has_yet_to_n
         );
     }
 }
+
+#[test]
+fn an_heir_with_a_bar_lets_the_next_go_first_if_there_is_one() {
+    let deference = |workers| {
+        let [plain, barred] = [0, u128::MAX].map(|bars| {
+            let mut rig = Rig::new(&[0], workers);
+            rig.watch.handle_bars(Bars(bars));
+            rig.still.insert((0, 0));
+            rig.wait().unwrap()
+        });
+        barred - plain
+    };
+    assert_eq!(deference(2), Duration::ZERO);
+    assert!((BEAT..=2 * BEAT).contains(&deference(4)));
+}

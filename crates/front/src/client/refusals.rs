@@ -13,6 +13,7 @@ use super::output::Ticket;
 
 /// Stands for a slot in the refusal of a command that covers them all.
 pub const EVERY_SLOT: u16 = u16::MAX;
+const SLOTS_PER_PART: u16 = 128;
 pub const BEHIND_A_REFUSAL: Bytes = Bytes::from_static(
     b"-TRYAGAIN an earlier request on this connection was refused; nothing was changed\r\n",
 );
@@ -31,6 +32,8 @@ pub struct Refusals {
     past: FxHashMap<u16, bool>,
     /// Slots that were among those, and the first ticket that was taken after they ceased to be.
     lifted: FxHashMap<u16, Ticket>,
+    /// One bit for each of 128 equal runs of slots: whether any of those is in it.
+    pub past_parts: u128,
     /// The latest `TRYAGAIN`, which may name a cause.
     hint: Option<Bytes>,
     /// Writes of unknown outcome that may yet land. Their owners order later commands on their keys behind them, but no listing.
@@ -123,6 +126,7 @@ impl Refusals {
                 continue;
             }
             *self.past.entry(slot).or_default() |= recent.has_write;
+            self.past_parts |= 1_u128.checked_shl((slot / SLOTS_PER_PART).into()).unwrap_or(0);
         }
         if self.recent.is_empty() {
             self.recent.shrink_to_fit();

@@ -1,6 +1,7 @@
 //! Where work goes, and in what order.
 
 mod ask;
+mod bars;
 mod changes;
 mod destination;
 mod doubts;
@@ -23,6 +24,7 @@ pub use relaying::{relay, submit_shared};
 pub use submit::submit;
 
 pub fn start(front: &Rc<Front>) {
+    spawn(bars::keep_up_to_date(front.clone()));
     spawn(submit::run_batches(front.clone()));
     spawn(stalls::retry_stalled_lanes(front.clone()));
     spawn(doubts::answer_doubts(front.clone()));

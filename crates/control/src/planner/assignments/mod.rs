@@ -17,6 +17,7 @@ use super::need::{Need, Reason};
 use super::pace::Pace;
 use super::strain::common_scale;
 use super::traffic::{IDLE_LOAD, Traffic};
+use crate::bars::Bars;
 use crate::board::report::{Dispute, Report};
 use crate::plan::{Placement, Plan};
 use crate::worker::CellId;
@@ -47,6 +48,7 @@ pub struct Assignments {
     /// Why the goals last changed, until a move has been ordered for that.
     untold: Option<Reason>,
     traffic: Traffic,
+    bars: BTreeMap<CellId, Bars>,
     taken_over_at: Option<Instant>,
     /// When the balancer will have its way, if it wants to relieve a worker.
     revise_at: Option<Instant>,
@@ -69,6 +71,7 @@ impl Assignments {
             need: Need::default(),
             untold: None,
             traffic: Traffic::default(),
+            bars: BTreeMap::new(),
             taken_over_at: None,
             revise_at: None,
         }
@@ -148,6 +151,7 @@ impl Assignments {
         now: Instant,
     ) {
         self.traffic.note_reports(reports.clone(), now);
+        self.bars = reports.clone().map(|(cell, report)| (cell, report.bars)).collect();
         let scale = common_scale(reports.clone().map(|(_, report)| report));
         let mut other_rates = Vec::new();
         for (cell, report) in reports.clone() {
@@ -221,6 +225,7 @@ impl Assignments {
             receivers.iter().map(|cell| base_loads.get(cell).copied().unwrap_or(0.0)).collect(),
         )
         .with_noise(DEVIATIONS * (2.0 * mean).sqrt())
+        .with_bars(receivers.iter().map(|cell| self.bars.get(cell).copied().unwrap_or_default()).collect())
         .with_saturated(saturated);
         let short = BTreeSet::from_iter(self.traffic.short().filter_map(|cell| fleet.bin(cell)));
         if levelling.is_none() {

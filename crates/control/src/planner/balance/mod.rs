@@ -3,7 +3,8 @@
 //!
 //! Partitions change hands in contiguous chunks cut from the ends of runs, because every run is a line in
 //! each client's slot map. A pass has three stages: house the partitions that have no worker, level the
-//! loads, and, if nothing else had to move, merge small runs into their neighbours.
+//! loads, and, if nothing else had to move, merge small runs into their neighbours. M6: a bin gets a partition
+//! that is [barred](crate::bars) there only if all bins have that bar, or the loads cannot be levelled otherwise.
 
 mod spread;
 #[cfg(test)]
@@ -14,6 +15,8 @@ use std::ops::Range;
 
 pub use spread::{Bin, Spot};
 use spread::{End, Spread};
+
+use crate::bars::Bars;
 
 // Thresholds, in fair shares. The gaps between where a rule starts and where it stops keep noise from
 // moving partitions back and forth.
@@ -35,6 +38,8 @@ const LEAST_GAIN: f64 = 0.08;
 const HEIRS: usize = 12;
 /// Runs a worker, on average, above which tidying starts.
 const TIDY_RUNS: usize = 3;
+/// With this many more in all, and twice as many a worker, a short map is worth closing connections for.
+const MANY_RUNS: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Direction {
@@ -67,6 +72,8 @@ pub struct Balancer {
     saturated: BTreeSet<Bin>,
     /// If any are named, only these give anything away, and nothing is tidied.
     givers: Option<BTreeSet<Bin>>,
+    /// By bin. Empty once they are no longer heeded.
+    bars: Vec<Bars>,
     is_urgent: bool,
     /// Heavy partitions forced on a bin in this pass, which it must not pass back.
     forced: BTreeSet<usize>,
@@ -100,6 +107,7 @@ impl Balancer {
             moods: vec![Direction::Content; bins],
             saturated: BTreeSet::new(),
             givers: None,
+            bars: Vec::new(),
             is_urgent: false,
             forced: BTreeSet::new(),
             levelling_steps_left: 8 * bins + 32,
@@ -116,6 +124,10 @@ impl Balancer {
         Balancer { saturated, ..self }
     }
 
+    pub fn with_bars(self, bars: Vec<Bars>) -> Balancer {
+        Balancer { bars, ..self }
+    }
+
     pub fn only_relieving(self, givers: BTreeSet<Bin>) -> Balancer {
         Balancer { givers: Some(givers), tidying_steps_left: 0, ..self }
     }
@@ -127,7 +139,7 @@ impl Balancer {
 
     /// Places one chunk. False once the pass is over.
     pub fn step(&mut self) -> bool {
-        if self.house() || self.level() {
+        if self.house() || self.level() || self.level_despite_bars() {
             self.tidying_steps_left = 0;
             return true;
         }
@@ -147,22 +159,39 @@ impl Balancer {
         !self.saturated.contains(&bin)
     }
 
+    fn is_barred(&self, bin: Bin, partition: usize) -> bool {
+        self.bars.get(bin).is_some_and(|bars| bars.cover(partition, self.spread.partition_count()))
+    }
+
+    /// Of `bins`, those that would take the partition at no cost to their clients.
+    fn lightest_for(&self, partition: usize, bins: impl Iterator<Item = Bin>) -> Option<Bin> {
+        self.spread.lightest(bins.filter(|&bin| !self.is_barred(bin, partition)))
+    }
+
     fn house(&mut self) -> bool {
         let Some(Unplaced { mut run, chunk, offered_to_neighbours }) = self.unplaced.pop_front() else {
             return false;
         };
         if offered_to_neighbours {
-            let near = self.spread.lightest_near(&run, self.reach);
-            let bin = near.filter(|&bin| self.room(bin) > 0.0).unwrap_or_else(|| self.spread.lightest());
+            let bins = 0..self.moods.len();
+            let bin = self
+                .lightest_for(run.start, self.spread.bins_near(&run, self.reach))
+                .filter(|&bin| self.room(bin) > 0.0)
+                .or_else(|| self.lightest_for(run.start, bins.clone()))
+                .or_else(|| self.spread.lightest(bins))
+                .expect("one bin or more");
+            let is_alike = |&at: &usize| self.is_barred(bin, at) == self.is_barred(bin, run.start);
             let amount = self.room(bin).max(SMALLEST_CHUNK * self.share).min(chunk);
-            let taken = self.spread.cut(run.clone(), End::Low, amount, f64::INFINITY);
+            let taken =
+                self.spread.cut(End::Low.take_while(run.clone(), is_alike), End::Low, amount, f64::INFINITY);
             run.start = taken.end;
             self.spread.give(taken, bin);
         } else {
             for end in [End::Low, End::High] {
                 let Some(bin) = self.spread.neighbour(&run, end) else { continue };
                 let amount = self.room(bin).min(chunk);
-                let taken = self.spread.cut(run.clone(), end, amount, amount + (RELIEVED - 1.0) * self.share);
+                let welcome = end.take_while(run.clone(), |&at| !self.is_barred(bin, at));
+                let taken = self.spread.cut(welcome, end, amount, amount + (RELIEVED - 1.0) * self.share);
                 run = if end == End::Low { taken.end..run.end } else { run.start..taken.start };
                 self.spread.give(taken, bin);
             }
@@ -211,6 +240,20 @@ impl Balancer {
         true
     }
 
+    /// Once nothing more can be done within the bars. Only a bin that is still beyond a limit counts.
+    fn level_despite_bars(&mut self) -> bool {
+        if self.bars.iter().all(|&bars| bars == Bars::default()) || self.levelling_steps_left == 0 {
+            return false;
+        }
+        let bars = std::mem::take(&mut self.bars);
+        self.moods.fill(Direction::Content);
+        let is_needed = self.level();
+        if !is_needed {
+            self.bars = bars;
+        }
+        is_needed
+    }
+
     /// The chunk that evens the loads most, with a discount for each run that it would add.
     fn best_gift(&self, giver: Bin, lightest: Bin) -> Option<(Range<usize>, Bin)> {
         let spread = &self.spread;
@@ -218,14 +261,21 @@ impl Balancer {
         for (run, end) in spread.runs(giver).iter().flat_map(|run| [(run, End::Low), (run, End::High)]) {
             let neighbour = spread.neighbour(run, end).filter(|_| self.moods[giver] == Direction::Shedding);
             let neighbour = neighbour.filter(|&bin| self.room(bin) > 0.0 && self.can_take(bin));
-            for receiver in neighbour.into_iter().chain([lightest]) {
+            let outermost = end.take(run.clone(), 1).start;
+            let takers = (0..self.moods.len()).filter(|&bin| self.room(bin) > 0.0 && self.can_take(bin));
+            let needs_another =
+                self.moods[giver] == Direction::Shedding && self.is_barred(lightest, outermost);
+            let another = needs_another.then(|| self.lightest_for(outermost, takers)).flatten();
+            for receiver in neighbour.into_iter().chain([lightest]).chain(another) {
                 let gap = spread.load(giver) - spread.load(receiver);
                 let smallest = SMALLEST_CHUNK * self.share;
                 let amount = (-self.room(giver)).max(smallest).min(self.room(receiver).max(smallest));
                 // Anything near the whole gap would only swap the two loads.
                 let limit = (0.8 * gap).min(gap - self.noise.max(LEAST_GAIN * self.share));
                 let movable = |partition: &usize| {
-                    spread.weight(*partition..partition + 1) <= limit && !self.forced.contains(partition)
+                    spread.weight(*partition..partition + 1) <= limit
+                        && !self.forced.contains(partition)
+                        && !self.is_barred(receiver, *partition)
                 };
                 let mut chunk = spread.cut(end.first_stretch(run.clone(), movable), end, amount, limit);
                 if chunk.len() == spread.count(giver) {
@@ -254,6 +304,7 @@ impl Balancer {
         let heaviest = |bin| spread.partitions(bin).map(|(_, weight)| weight).fold(0.0, f64::max);
         let (receiver, lump) = (0..self.moods.len())
             .filter(|&bin| bin != giver && self.moods[bin] != Direction::Stuck && self.can_take(bin))
+            .filter(|&bin| !self.is_barred(bin, partition))
             .map(|bin| (bin, spread.base_load(bin) + heaviest(bin)))
             .min_by(|a, b| a.1.total_cmp(&b.1))?;
         (lump < 0.75 * weight && lump + weight < OVERLOADED * self.share).then(|| {
@@ -272,14 +323,15 @@ impl Balancer {
         }
         self.tidying_steps_left -= 1;
         let Some(giver) = self.untidiest() else { return false };
-        let share = self.share;
+        let (share, is_long) = (self.share, runs > MANY_RUNS + 2 * TIDY_RUNS * bins.len());
+        let is_welcome = |run: &Range<usize>, bin| is_long || !run.clone().any(|at| self.is_barred(bin, at));
         let gifts = spread.runs(giver).iter().flat_map(|run| {
             let weight = spread.weight(run.clone());
             let left = spread.load(giver) - weight;
             [End::Low, End::High]
                 .into_iter()
                 .filter_map(|end| spread.neighbour(run, end))
-                .filter(move |_| left > TIDY_BAND.start * share)
+                .filter(move |&receiver| left > TIDY_BAND.start * share && is_welcome(run, receiver))
                 .map(move |receiver| (run.clone(), receiver, spread.load(receiver) + weight))
                 .filter(move |(_, _, load)| *load < TIDY_BAND.end * share)
         });

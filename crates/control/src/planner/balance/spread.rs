@@ -41,6 +41,11 @@ impl End {
         (0..run.len()).map(move |step| if self == End::Low { run.start + step } else { run.end - 1 - step })
     }
 
+    /// The `wanted` partitions at this very end of `run`.
+    pub fn take_while(self, run: Range<usize>, wanted: impl Fn(&usize) -> bool) -> Range<usize> {
+        self.take(run.clone(), self.inwards(run).take_while(wanted).count())
+    }
+
     /// The unbroken stretch of `wanted` partitions that is nearest to this end of `run`.
     pub fn first_stretch(self, run: Range<usize>, wanted: impl Fn(&usize) -> bool) -> Range<usize> {
         let mut stretch = self.inwards(run.clone()).skip_while(|at| !wanted(at)).take_while(&wanted);
@@ -137,17 +142,18 @@ impl Spread {
         self.runs[bin].iter().cloned().flatten().map(|at| (at, self.weight(at..at + 1)))
     }
 
-    pub fn lightest(&self) -> Bin {
-        (0..self.loads.len())
-            .min_by(|&a, &b| self.loads[a].total_cmp(&self.loads[b]))
-            .expect("one bin or more")
+    pub fn partition_count(&self) -> usize {
+        self.spots.len()
     }
 
-    /// The lightest bin that has a partition within `reach` of `run`.
-    pub fn lightest_near(&self, run: &Range<usize>, reach: usize) -> Option<Bin> {
-        let near = &self.spots[run.start.saturating_sub(reach)..self.spots.len().min(run.end + reach)];
-        let bins = near.iter().filter_map(|spot| spot.bin());
+    pub fn lightest(&self, bins: impl Iterator<Item = Bin>) -> Option<Bin> {
         bins.min_by(|&a, &b| self.loads[a].total_cmp(&self.loads[b]))
+    }
+
+    /// The bin of each partition within `reach` of `run`.
+    pub fn bins_near(&self, run: &Range<usize>, reach: usize) -> impl Iterator<Item = Bin> {
+        let near = &self.spots[run.start.saturating_sub(reach)..self.spots.len().min(run.end + reach)];
+        near.iter().filter_map(|spot| spot.bin())
     }
 
     /// The bin that has the partition just beyond this end of `run`.

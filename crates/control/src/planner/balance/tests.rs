@@ -5,12 +5,17 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Balancer, Spot};
+use crate::bars::Bars;
 
 struct Fleet {
     spots: Vec<Spot>,
     weights: Vec<f64>,
     base_loads: Vec<f64>,
     random: ChaCha8Rng,
+    /// Empty unless clients keep their connections, and are redirected whenever a partition leaves.
+    bars: Vec<Bars>,
+    /// Moves to a worker that had a bar.
+    returns: usize,
 }
 
 impl Fleet {
@@ -20,6 +25,8 @@ impl Fleet {
             weights: vec![1.0; partitions],
             base_loads: vec![0.0; workers],
             random: ChaCha8Rng::seed_from_u64(7),
+            bars: Vec::new(),
+            returns: 0,
         };
         fleet.settle();
         fleet
@@ -36,10 +43,19 @@ impl Fleet {
 
     /// Returns how many partitions moved.
     fn pass_with(&mut self, weights: Vec<f64>) -> usize {
-        let mut balancer = Balancer::new(self.spots.clone(), weights, self.base_loads.clone());
+        let mut balancer =
+            Balancer::new(self.spots.clone(), weights, self.base_loads.clone()).with_bars(self.bars.clone());
         while balancer.step() {}
         let before = std::mem::replace(&mut self.spots, balancer.into_spots());
-        before.iter().zip(&self.spots).filter(|(before, after)| before != after).count()
+        let moved = Vec::from_iter((0..before.len()).filter(|&at| before[at] != self.spots[at]));
+        if !self.bars.is_empty() {
+            let is_return = |&&at: &&usize| self.bars[self.spots[at].bin().unwrap()].cover(at, before.len());
+            self.returns += moved.iter().filter(is_return).count();
+            for &at in &moved {
+                before[at].bin().inspect(|&giver| self.bars[giver].add(at, before.len()));
+            }
+        }
+        moved.len()
     }
 
     fn pass(&mut self) -> usize {
@@ -64,6 +80,9 @@ impl Fleet {
             }
         }
         self.base_loads.truncate(workers);
+        let mut bars = Vec::from_iter(numbers.into_iter().zip(self.bars.drain(..)));
+        bars.sort_by_key(|&(number, _)| number);
+        self.bars = bars.into_iter().take(workers).map(|(_, bars)| bars).collect();
     }
 
     fn weights_of(&self, bin: usize) -> Vec<f64> {
@@ -240,4 +259,43 @@ fn most_heirs_of_half_a_fleet_had_a_partition_nearby() {
         |at: usize| before[at.saturating_sub(512)..before.len().min(at + 512)].contains(&fleet.spots[at]);
     let unlisted = (0..before.len()).filter(|&at| !had_one_near(at)).count();
     assert!(unlisted < 1500, "{unlisted}");
+}
+
+#[test]
+fn an_evening_brings_no_partition_back_to_a_worker_that_has_redirected_it() {
+    for (night, partitions) in [(3, 256), (24, 4096)] {
+        for seed in 0..20 {
+            let mut fleet =
+                Fleet { random: ChaCha8Rng::seed_from_u64(seed), ..Fleet::even(night, partitions) };
+            fleet.skew();
+            for workers in [2 * night, 4 * night] {
+                fleet.grow_to(workers);
+                fleet.bars.resize(workers, Bars::default());
+                fleet.settle();
+            }
+            fleet.shrink_to(night, Spot::Draining);
+            let draining = fleet.spots.iter().filter(|&&spot| spot == Spot::Draining).count();
+            let moved = fleet.pass();
+            fleet.settle();
+            fleet.assert_balanced();
+            assert_eq!(fleet.returns, 0, "{night} workers, seed {seed}");
+            assert!(
+                moved <= draining * 6 / 5 && fleet.runs_a_worker() <= 4.0,
+                "{night} workers, seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn bars_keep_no_worker_from_its_share() {
+    let mut fleet = Fleet::even(2, 256);
+    fleet.grow_to(3);
+    fleet.bars = vec![Bars::default(), Bars::default(), Bars(u128::MAX)];
+    fleet.settle();
+    fleet.assert_balanced();
+    fleet.bars.fill(Bars(u128::MAX));
+    fleet.shrink_to(2, Spot::Draining);
+    fleet.settle();
+    fleet.assert_balanced();
 }
