@@ -15,6 +15,7 @@ mod membership;
 mod moves;
 mod need;
 mod pace;
+mod prices;
 mod publisher;
 mod reachability;
 mod relays;

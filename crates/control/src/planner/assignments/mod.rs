@@ -15,6 +15,7 @@ use super::line::{Line, is_within};
 use super::moves::Backlog;
 use super::need::{Need, Reason};
 use super::pace::Pace;
+use super::prices::Prices;
 use super::strain::common_scale;
 use super::traffic::{IDLE_LOAD, Traffic};
 use crate::bars::Bars;
@@ -48,6 +49,7 @@ pub struct Assignments {
     /// Why the goals last changed, until a move has been ordered for that.
     untold: Option<Reason>,
     traffic: Traffic,
+    prices: Prices,
     bars: BTreeMap<CellId, Bars>,
     taken_over_at: Option<Instant>,
     /// When the balancer will have its way, if it wants to relieve a worker.
@@ -72,6 +74,7 @@ impl Assignments {
             untold: None,
             traffic: Traffic::default(),
             bars: BTreeMap::new(),
+            prices: Prices::default(),
             taken_over_at: None,
             revise_at: None,
         }
@@ -153,6 +156,7 @@ impl Assignments {
         self.traffic.note_reports(reports.clone(), now);
         self.bars = reports.clone().map(|(cell, report)| (cell, report.bars)).collect();
         let scale = common_scale(reports.clone().map(|(_, report)| report));
+        self.prices.note_reports(reports.clone(), |report| report.sum_of_rates() * scale(report), now);
         let mut other_rates = Vec::new();
         for (cell, report) in reports.clone() {
             other_rates.resize(other_rates.len().max(cell as usize + 1), None);
@@ -219,9 +223,13 @@ impl Assignments {
         let idle = IDLE_LOAD * receivers.len() as f64 / self.lines.len() as f64;
         let mean = self.lines.iter().map(|line| f64::from(line.load)).sum::<f64>() / receivers.len() as f64;
         let before = Vec::from_iter(self.lines.iter().map(|line| spot(line, fleet)));
+        // An uneven cost harms nobody while all have room, and a levelling should not depend on it then.
+        let is_tight = self.traffic.short().next().is_some();
+        let price =
+            |line: &Line| line.placement.owner.filter(|_| is_tight).map_or(1.0, |it| self.prices.of(it));
         let mut balancer = Balancer::new(
             before.clone(),
-            self.lines.iter().map(|line| f64::from(line.load) + idle).collect(),
+            self.lines.iter().map(|line| f64::from(line.load) * price(line) + idle).collect(),
             receivers.iter().map(|cell| base_loads.get(cell).copied().unwrap_or(0.0)).collect(),
         )
         .with_noise(DEVIATIONS * (2.0 * mean).sqrt())

@@ -284,3 +284,44 @@ fn an_imbalance_must_last_and_a_gross_one_less_long() {
         }
     }
 }
+
+/// How many partitions each worker ends with, and how many moved, if one takes `percent(worker, tick)` of its time.
+fn with_costs(percent: impl Fn(CellId, u32) -> f32) -> (Vec<usize>, usize) {
+    let (mut rig, states, mut moves) = (Rig::new(4), [Active; 4], 0);
+    let mut counts = rig.settle(&states);
+    for tick in 0..300 {
+        let report = |(cell, &partitions): (CellId, &usize)| {
+            let demand = partitions as f32 * percent(cell, tick);
+            let limit =
+                [(100.0, Limit::Processor), (60.0, Limit::Near)].into_iter().find(|it| demand >= it.0);
+            let (limit, rate) = (limit.map_or(Limit::None, |it| it.1), 4000.0 * (100.0 / demand).min(1.0));
+            Report {
+                partitions: partitions as u32,
+                other_rate: Rate::new(rate),
+                requests_per_second: rate as u32 * partitions as u32,
+                effort: Effort { limit, busy_percent: demand.min(100.0) as u8, ..Effort::default() },
+                ..Report::new(worker(cell, Active).identity)
+            }
+        };
+        rig.assignments.note_loads((0..).zip(&Vec::from_iter((0..).zip(&counts).map(report))), rig.now);
+        for (partition, from, to) in rig.plan(&states) {
+            rig.assignments.note_owner(partition, Some(to), rig.now);
+            counts[from as usize] -= 1;
+            counts[to as usize] += 1;
+            moves += 1;
+        }
+    }
+    (counts, moves)
+}
+
+#[test]
+fn a_worker_with_half_the_speed_keeps_only_what_it_can_serve() {
+    let (counts, moves) = with_costs(|cell, _| if cell == 2 { 7.0 } else { 3.5 });
+    assert!((8..=11).contains(&counts[2]) && moves <= 12, "{counts:?} after {moves} moves");
+}
+
+#[test]
+fn slowness_that_strikes_all_together_or_in_turn_moves_nothing() {
+    assert_eq!(with_costs(|_, tick| if tick < 100 { 3.5 } else { 7.0 }).1, 0);
+    assert_eq!(with_costs(|cell, tick| if tick / 3 % 4 == cell { 6.0 } else { 4.0 }).1, 0);
+}
