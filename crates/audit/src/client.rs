@@ -28,9 +28,9 @@ pub enum Role {
     Hot,
     /// Asks one node for the keys that the node last claimed. So a deposed owner still gets requests.
     Loyal(SocketAddr),
-    /// Asks one any-key port for everything.
+    /// Asks one any-key port or gateway for everything.
     AnyKey(SocketAddr),
-    /// The same, on a node that will not fail, so its waits are recorded.
+    /// The same, on one that will not fail, so its waits are recorded.
     SteadyAnyKey(SocketAddr),
     /// Like a follower, but keeps to one run of slots. Followers all come to wait for the first partition that
     /// is stuck, and then see no other.

@@ -25,7 +25,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Action {
     /// Run clients, read every key back, and check what they saw. Leaves keys named {audit:*
-    Run(Run),
+    Run(Box<Run>),
     /// Check a saved record again
     Check { record: PathBuf },
 }
@@ -35,9 +35,12 @@ struct Run {
     /// The compute nodes, including any that will start later
     #[arg(long, required = true, value_delimiter = ',', value_parser = resolve)]
     nodes: Vec<SocketAddr>,
-    /// Any-key ports, which get a client each
+    /// Any-key ports, or gateways that may fail, which get a client each
     #[arg(long, value_delimiter = ',', value_parser = resolve)]
     any_key: Vec<SocketAddr>,
+    /// Gateways that will not fail, which get two clients each. Their waits are held to the 5 s too
+    #[arg(long, value_delimiter = ',', value_parser = resolve)]
+    gateways: Vec<SocketAddr>,
     /// The memory nodes. Time in which as many of them as there are copies, or every compute node, take no
     /// connection is not counted against the 5 s
     #[arg(long, value_delimiter = ',', value_parser = resolve)]
@@ -89,6 +92,7 @@ fn record(run: Run) -> Result<Record> {
         ..Options::new(run.nodes.clone())
     };
     options.roles.extend(run.any_key.into_iter().map(Role::AnyKey));
+    options.roles.extend(run.gateways.repeat(2).into_iter().map(Role::SteadyAnyKey));
     options.roles.extend(vec![Role::Hot; run.hot_clients]);
     options.roles.extend(Role::sentries(run.sentries));
     if let Some(path) = run.password_file {
@@ -122,7 +126,7 @@ fn record(run: Run) -> Result<Record> {
 fn main() -> Result<ExitCode> {
     let Arguments { action, list_over } = Arguments::parse();
     let record = match action {
-        Action::Run(run) => record(run)?,
+        Action::Run(run) => record(*run)?,
         Action::Check { record } => Record::load(&record)?,
     };
     let seconds = |microseconds: u64| microseconds as f64 / 1e6;

@@ -56,8 +56,8 @@ def case(lab, _):
                 seen[key] = value, lines
                 results[key] += [value] * is_write
 
-    ports = ",".join(text(gateway.address) for gateway in gateways * 2)
-    with audited(lab, fleet.compute, seconds, "--any-key", ports, "--pause", "10ms") as has_time, Crew() as crew:
+    ports = ",".join(text(gateway.address) for gateway in gateways)
+    with audited(lab, fleet.compute, seconds, "--gateways", ports, "--pause", "10ms") as has_time, Crew() as crew:
         for gateway in gateways * 3:
             connection, seen = Connection(gateway.address, 20), collections.defaultdict(lambda: (0, None))
             crew.repeat(lambda connection=connection, seen=seen: send(connection, seen))

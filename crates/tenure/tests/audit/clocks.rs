@@ -286,13 +286,13 @@ fn a_woken_machine_goes_by_no_time_from_before_its_pause() {
 fn a_woken_machine_forwards_no_write_whose_client_has_hung_up() {
     let mut trial =
         Trial::start(1, |config| config.binary = skewed_tenure(&config.directory, "CLOCKS_MAY_STOP=1"));
-    let (gateway, sleeper) = (trial.add_gateway(), Compute(1));
+    let (entry, sleeper) = (trial.add_any_key_node(), Compute(1));
     for stood_still in 1..=2 {
         trial.settle();
         let (map, owner) = (trial.map(), trial.address(Compute(0)));
         let mut keys = (0..).map(|key: u32| key.to_string());
         let key = &keys.find(|key| map.node_for(key) == Some(owner)).unwrap();
-        let mut first = Connection::open(gateway.address, None, Duration::from_secs(10)).unwrap();
+        let mut first = Connection::open(entry.address, None, Duration::from_secs(10)).unwrap();
         assert_eq!(first.call(&["SET", key, "first"]).unwrap(), ok());
         trial.fleet.freeze(sleeper).unwrap();
         first.queue(&["SET", key, "old"]);

@@ -14,7 +14,7 @@ fn start() -> (Trial, Recording, Port) {
         (config.memory_nodes, config.copies, config.memory_bytes) = (3, Some(2), 256 * MIB);
         (config.init_flags, config.cuttable_links) = (vec!["--partitions=16".into()], true);
     });
-    let port = trial.add_gateway();
+    let port = trial.add_any_key_node();
     trial.settle();
     trial.await_safety();
     let recording = trial.record(|options| {

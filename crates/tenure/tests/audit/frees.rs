@@ -24,15 +24,15 @@ fn value(key: usize, version: u64) -> Vec<u8> {
 
 /// Reads each key before it overwrites it, so that no lost value goes unseen.
 struct Writer {
-    gateway: SocketAddr,
+    entry: SocketAddr,
     /// The last acknowledged version of each key.
     versions: BTreeMap<usize, u64>,
 }
 
 impl Writer {
-    /// Returns how many bytes were stored. The gateway never fails, but may hang up after a refusal.
+    /// Returns how many bytes were stored. The entry node never fails, but may hang up after a refusal.
     fn overwrite(&mut self, keys: Range<usize>) -> Option<usize> {
-        let mut connection = Connection::open(self.gateway, None, PATIENCE).unwrap();
+        let mut connection = Connection::open(self.entry, None, PATIENCE).unwrap();
         let keys: Vec<usize> = keys.collect::<Vec<_>>().sample(&mut rand::rng(), 64).copied().collect();
         keys.iter().for_each(|key| connection.queue(&["GET", &key.to_string()]));
         connection.flush().ok()?;
@@ -83,7 +83,7 @@ fn a_free_that_arrives_late_harms_nothing() {
         (config.memory_bytes, config.cuttable_links) = (POOL_BYTES / 2, true);
         config.memory_flags = vec!["--delay".into(), "3ms".into()];
     });
-    let (victims, gateway) = (trial.compute_nodes(), trial.add_gateway());
+    let (victims, entry) = (trial.compute_nodes(), trial.add_any_key_node());
     trial.settle();
     let recording = trial.record(|options| {
         options.largest_value = 2000;
@@ -100,7 +100,7 @@ fn a_free_that_arrives_late_harms_nothing() {
             let (stored, is_over) = (&stored, &is_over);
             scope.spawn(move || {
                 let _end = SetOnDrop(is_over);
-                let mut writer = Writer { gateway: gateway.address, versions: BTreeMap::new() };
+                let mut writer = Writer { entry: entry.address, versions: BTreeMap::new() };
                 while !is_over.load(SeqCst) {
                     stored.fetch_add(writer.overwrite(first..first + KEYS_EACH).unwrap_or(0) as u64, SeqCst);
                 }

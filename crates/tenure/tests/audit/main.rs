@@ -4,6 +4,7 @@
 //! for every test that suits both; without it, about a third of them keep one copy. A test that fails keeps its
 //! record and its nodes' logs, and says where.
 
+mod any_key;
 mod ballast;
 mod changes;
 mod clocks;

@@ -72,7 +72,7 @@ fn owners_fail_in_a_flood_of_uncached_reads_and_no_answer_is_wrong() {
         (config.memory_nodes, config.cuttable_links) = (2, true);
         config.memory_flags = ["--bandwidth", "80Mbit", "--delay", "1ms"].map(String::from).into();
     });
-    let (victims, gateway) = (trial.compute_nodes(), trial.add_gateway());
+    let (victims, entry) = (trial.compute_nodes(), trial.add_any_key_node());
     let value = |key: usize| format!("{key:08}").repeat(1000);
     for key in 0..CONNECTIONS * KEYS_EACH {
         assert_eq!(trial.call(&["SET", &key.to_string(), &value(key)]), ok());
@@ -81,7 +81,7 @@ fn owners_fail_in_a_flood_of_uncached_reads_and_no_answer_is_wrong() {
     let recording = trial.record(|options| options.largest_value = 2000);
     let (answered, is_over) = (AtomicU64::new(0), AtomicBool::new(false));
     let read_all = |keys: std::ops::Range<usize>| -> io::Result<()> {
-        let mut connection = Connection::open(gateway.address, None, PATIENCE)?;
+        let mut connection = Connection::open(entry.address, None, PATIENCE)?;
         keys.clone().for_each(|key| connection.queue(&["GET", &key.to_string()]));
         connection.flush()?;
         for key in keys {

@@ -78,7 +78,7 @@ fn suffer_every_compute_fault(threads: usize) {
         (config.threads, config.cuttable_links) = (threads, true);
         config.init_flags = vec!["--partitions".into(), "64".into()];
     });
-    let ports = [(); 3].map(|()| trial.add_gateway());
+    let ports = [(); 3].map(|()| trial.add_any_key_node());
     trial.settle();
     let recording = trial.record(|options| {
         options.roles.extend(ports.iter().flat_map(|port| [Role::AnyKey(port.address); 2]));

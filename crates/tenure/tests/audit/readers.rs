@@ -85,7 +85,7 @@ fn slow_readers_get_whole_and_fresh_long_values_while_they_are_overwritten() {
     let mut trial = Trial::start(1, |config| {
         (config.threads, config.cuttable_links, config.cache_bytes) = (2, true, 16 * MIB);
     });
-    let gateways = [(); 3].map(|()| trial.add_gateway());
+    let gateways = [(); 3].map(|()| trial.add_any_key_node());
     trial.settle();
     let recording = trial.record(|options| options.roles.truncate(2));
     let versions = [(); KEYS].map(|()| Versions::default());

@@ -235,7 +235,7 @@ impl Trial {
     }
 
     /// Starts a compute node with an any-key port.
-    pub fn add_gateway(&mut self) -> Port {
+    pub fn add_any_key_node(&mut self) -> Port {
         let port = Port::reserve(0).unwrap();
         self.fleet.add_compute_with(&["--any-key-listen", &port.address.to_string()]).unwrap();
         port
