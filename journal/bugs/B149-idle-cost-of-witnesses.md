@@ -6,4 +6,4 @@
 - **Promise.** An idle worker uses under 1% of a core. The figures are for the whole process, and were over that before.
 - **Cause.** Probably the 24 handshakes a second that each node now takes part in, where there were six.
 - **Not tried:** to check less often while no node has had clients.
-- **Script.** `idle_cost_of_witnesses` among the loads prints the figures. `--control` has no TLS.
+- **Script.** `idle_cost_of_witnesses`, among the loads of `a1a5019`, printed the figures. It was deleted since it could not fail.

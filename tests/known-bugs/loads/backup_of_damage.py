@@ -6,7 +6,7 @@ import random
 import re
 import subprocess
 
-from harness.checks import Failure, now, wait_for
+from harness.checks import Failure, judge, now, wait_for
 from harness.clients import Client
 from harness.disks import MIB
 from harness.network import text
@@ -88,7 +88,7 @@ def case(lab, control):
         except (Failure, subprocess.TimeoutExpired):
             stats["waits"] += 1
         n.kill()
-    return str(stats)
+    return judge(not stats["wrong"], str(stats))
 
 
 main(case)

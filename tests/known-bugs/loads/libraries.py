@@ -13,6 +13,7 @@ import subprocess
 import sys
 import time
 
+from harness.checks import judge
 from harness.cluster import Cluster
 from harness.libraries import go_driver, rust_driver
 from harness.network import free_address, text
@@ -92,6 +93,7 @@ def case(lab, _):
             time.sleep(float(e))
     for a, f, p in apps:
         p.stdin.close()
+    wrong = set()
     for a, f, p in apps:
         p.wait(30)
         print("==", a)
@@ -105,7 +107,8 @@ def case(lab, _):
             ex.setdefault(key, d)
         for key, n in k.items():
             print(n, *key[:3], ex[key][:170])
-    return f"unknown_outcomes {c.reading('unknown_outcomes')}"
+        wrong |= {key[:3] for key in k if key[2].isupper()}
+    return judge(not wrong, f"wrong: {sorted(wrong)}; unknown_outcomes {c.reading('unknown_outcomes')}")
 
 
 main(case)

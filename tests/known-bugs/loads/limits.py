@@ -15,7 +15,7 @@ import signal
 import sys
 import time
 
-from harness.checks import Crew, now
+from harness.checks import Crew, judge, now
 from harness.cluster import Cluster
 from harness.protocol import Connection, Error, encode
 from harness.script import main
@@ -131,7 +131,10 @@ def case(lab, _):
         lines = [line for line in node.log.read_text().splitlines() if " INFO " not in line]
         print(node.listen, "exit", node.process.poll(), "peak", node.peak_mib(), "now", node.status("VmRSS"), end=" ")
         print(len(lines), "warnings", [line[:170] for line in lines[:2]])
-    return "see above"
+    failing = [name for name in seen if name.startswith("after") and set(seen[name]) != {"ok"}]
+    crashed = [node.listen for node in cluster.compute if node.process.poll() not in (None, 0, -signal.SIGKILL)]
+    has_gone = SET["event"] in ("leave", "kill-other")
+    return judge(not crashed and (has_gone or not failing), f"crashed: {crashed}; still failing: {failing}")
 
 
 main(case)

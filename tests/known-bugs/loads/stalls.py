@@ -36,7 +36,7 @@ def case(lab, control):
     site.wait_safe()
     with Crew() as crew:
         load = Versions(site, crew, 40000)
-        for trial in os.environ["CASES"].split():
+        for trial in os.environ.get("CASES", "image-sync:0:kill journal-sync:1:all").split():
             fault, member, extra = trial.split(":")
             m = site.memory[int(member)]
             load.report()

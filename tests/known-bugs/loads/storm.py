@@ -1,6 +1,6 @@
-"""Runs a cluster through random faults, and checks its clients' record for linearizability: BINARY LOAD SEED [name=value ...].
+"""Runs a cluster through random faults, and checks its clients' record for linearizability: BINARY [seed=N] [name=value ...].
 
-LOAD is the program that `go build` makes in record/. Every node gets a network namespace, so it needs root, `ip`, `tc` and `nft`.
+The clients are the Go program in record/. Every node gets a network namespace, so it needs root, `ip`, `tc` and `nft`.
 The seed picks the settings that are not given, and `main` lists them. TLS=0 turns TLS off. It exits 1 if a promise looks
 broken, and then keeps the logs under TMPDIR. Useful settings:
 
@@ -27,7 +27,7 @@ import time
 import uuid
 from pathlib import Path
 
-from harness.libraries import PROJECT
+from harness.libraries import PROJECT, TARGET
 
 PORT = int(os.environ.get("KNOWN_BUGS_PORTS", "24000-24999").split("-")[0])
 SOURCES = [f"10.77.0.{n}" for n in range(200, 208)]
@@ -453,7 +453,9 @@ class Storm:
 
 
 def main() -> int:
-    binary, load, seed = os.path.abspath(sys.argv[1]), os.path.abspath(sys.argv[2]), int(sys.argv[3])
+    binary, given = os.path.abspath(sys.argv[1]), dict(word.split("=") for word in sys.argv[2:])
+    load, seed = str(TARGET / "record"), int(given.pop("seed", random.randrange(10**9)))
+    subprocess.run(["go", "build", "-o", load], cwd=Path(__file__).with_name("record"), check=True)
     dice = random.Random(seed)
     c = dice.choice
     o = dict(
@@ -493,8 +495,7 @@ def main() -> int:
         flood=0,
         flood_depth=300,
     )
-    for word in sys.argv[4:]:
-        name, value = word.split("=")
+    for name, value in given.items():
         o[name] = value if isinstance(o[name], str) else json.loads(value)
     if o["gentle"]:
         o |= dict(compute_faults="leave", memory_faults="restart", keep=1)

@@ -1,4 +1,4 @@
-"""`storm`, with one memory node away for long while the others restart in turn: BINARY LOAD SEED [name=value ...].
+"""`storm`, with one memory node away for long while the others restart in turn: BINARY [name=value ...].
 
 The first node's seats must be suspended by then, so no key may wait 5 s. `memory_faults` says how it goes away:
 `stopped`, `wiped` or `silent`. With `rollback` or `loss` it is stopped, and another comes back with an old or empty disk.
@@ -70,5 +70,5 @@ class Outages(storm.Storm):
 
 if __name__ == "__main__":
     storm.Storm = Outages
-    sys.argv[4:4] = ["memory_faults=stopped", "long=3", "compute_faults=kill,leave,freeze"]
+    sys.argv[2:2] = ["memory_faults=stopped", "long=3", "compute_faults=kill,leave,freeze"]
     sys.exit(storm.main())
