@@ -54,7 +54,7 @@ spec:
     - metadata: {name: data}
       spec:
         accessModes: [ReadWriteOnce]
-        resources: {requests: {storage: 6Gi}}
+        resources: {requests: {storage: 8Gi}}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
