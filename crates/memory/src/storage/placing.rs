@@ -119,8 +119,8 @@ impl Storage {
                 || hooks::sabotaged("D1.blank"))
     }
 
-    /// Writes and syncs the oldest placements, about a buffer's worth. Write-back must have nothing in flight, since
-    /// it may be writing what these blocks held before they became blank.
+    /// Writes and syncs the oldest placements, many at once: on a busy disk each write waits behind commits. Write-back
+    /// must have nothing in flight, since it may be writing what these blocks held before they became blank.
     pub(super) async fn write_placements(
         &self,
         disk: &impl Disk,
@@ -132,39 +132,17 @@ impl Storage {
             next.store(disk, 0).await?;
             self.superblock.replace(next);
         }
-        let (mut written, mut written_bytes) = (Vec::new(), 0);
-        while self.placements.has_work() && written_bytes < buffer.len() {
-            written_bytes += self.write_some_placements(disk, buffer, &mut written).await?;
-        }
-        if !hooks::sabotaged("D1") {
-            disk.sync(Area::Image).await.map_err(Error::Disk)?;
-        }
-        for placement in written.iter().filter(|placement| placement.is_awaited()) {
-            placement.state.set(State::Synced);
-        }
-        self.meters.placed_bytes.update(|total| total + written_bytes as u64);
-        self.progress.notify();
-        Ok(())
-    }
-
-    /// About a slice, which a commit hardly notices, or else one placement. Returns how many bytes that was.
-    async fn write_some_placements(
-        &self,
-        disk: &impl Disk,
-        buffer: &mut Arc<Pages>,
-        written: &mut Vec<Rc<Placement>>,
-    ) -> Result<usize, Error> {
-        let (first, mut total) = (written.len(), 0);
-        while total < self.slice_bytes()
+        let (mut taken, mut total) = (Vec::new(), 0);
+        while total < buffer.len() / 2
             && let Some(next) = self.placements.unwritten.borrow_mut().pop_front()
         {
             // D1: the blocks of one that is spoiled may have been written back by now.
             if let Some(placement) = next.upgrade().filter(|placement| placement.is_awaited()) {
                 total += placement.range.len();
-                written.push(placement);
+                taken.push(placement);
             }
         }
-        let blocks = written[first..].iter().flat_map(|placement| {
+        let blocks = taken.iter().flat_map(|placement| {
             placement.range.clone().step_by(BLOCK_BYTES).zip(placement.bytes.chunks(BLOCK_BYTES))
         });
         let mut blocks = blocks.peekable();
@@ -176,9 +154,18 @@ impl Storage {
                 output[bytes.len()..].fill(0);
                 add_block(&mut extents, superblock::AREA_BYTES + address as u64);
             }
-            disk.write_unsynced(Area::Image, &extents, buffer).await.map_err(Error::Disk)?;
+            if blocks.peek().is_some() || hooks::sabotaged("D1") {
+                disk.write_unsynced(Area::Image, &extents, buffer).await.map_err(Error::Disk)?;
+            } else {
+                disk.write(Area::Image, &extents, buffer).await.map_err(Error::Disk)?;
+            }
         }
-        Ok(total)
+        for placement in taken.iter().filter(|placement| placement.is_awaited()) {
+            placement.state.set(State::Synced);
+        }
+        self.meters.placed_bytes.update(|placed| placed + total as u64);
+        self.progress.notify();
+        Ok(())
     }
 
     /// Once its mutation is synced. Returns the work done, as bytes copied.
