@@ -22,6 +22,11 @@ pub fn may_have_field_deadlines(kind: u8) -> bool {
     matches!(kind, MAPPED_HASH | FADING_HASH)
 }
 
+/// Whether the deadline of its record is that of its key.
+pub fn has_own_deadline(kind: u8) -> bool {
+    kind != FADING_HASH
+}
+
 /// The type that clients see, as the first of the kinds in which it is stored.
 pub fn type_of(kind: u8) -> u8 {
     if matches!(kind, MAPPED_HASH | FADING_HASH) { HASH } else { kind }

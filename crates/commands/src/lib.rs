@@ -15,6 +15,7 @@ mod collection;
 mod command;
 mod describe;
 mod double;
+mod exported;
 mod failure;
 mod float;
 mod glob;
@@ -35,14 +36,15 @@ pub use call::{Call, Rejection, quote};
 pub use command::{Access, Command, ServerCommand};
 pub use describe::describe_commands;
 pub use double::double_text;
+pub use exported::rebuild;
 pub use glob::{Pattern, PatternTooLong};
 pub use imported::{encode_hash, encode_whole, whole_read};
 pub use keyed::hash::Field;
 pub use keyed::hash::mapped::has_expired_fields;
 pub use keyspace::{Entry, Keyspace};
 pub use kinds::{
-    HASH, LIST, SET, SORTED_SET, STREAM, STRING, is_collection, kind_name, may_have_field_deadlines,
-    type_named, type_of,
+    HASH, LIST, SET, SORTED_SET, STREAM, STRING, has_own_deadline, is_collection, kind_name,
+    may_have_field_deadlines, type_named, type_of,
 };
 pub use lookup::{commands, find_command};
 use scope::Scope;

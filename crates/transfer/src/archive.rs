@@ -11,6 +11,7 @@
 //! A checksum is the CRC-64/NVME of everything before it in the file but the other checksums, so a block that
 //! is changed, lost, repeated or moved is noticed, and the empty block shows that the file is whole.
 
+use std::env;
 use std::io::{self, Read, Write};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,6 +19,7 @@ use bytes::{Buf, BufMut, Bytes};
 use crc_fast::{CrcAlgorithm, Digest};
 
 use crate::record::Record;
+use crate::spill;
 
 const MAGIC: &[u8; 8] = b"TENUREBK";
 const VERSION: u32 = 2;
@@ -108,15 +110,21 @@ impl<R: Read> Reader<R> {
     /// The next block's records, and those of the blocks that its last value goes on in.
     fn batch(&mut self) -> Result<Option<Vec<Record>>> {
         let Some(mut records) = self.block()? else { return Ok(None) };
-        let mut begun = Vec::new();
+        let (directory, mut begun) = (env::temp_dir(), None);
+        let no_room = || format!("cannot keep a large value in {}; set TMPDIR", directory.display());
         while let Some(piece) = records.pop_if(|last| last.kind & CONTINUES != 0) {
-            begun.extend_from_slice(&piece.value);
+            begun
+                .get_or_insert_with(|| spill::create_in(&directory))
+                .write_all(&piece.value)
+                .with_context(no_room)?;
             let mut more = self.block()?.unwrap_or_default();
             let next = more.first_mut().filter(|next| next.key == piece.key);
             let next = next.with_context(|| format!("a value breaks off before byte {}", self.offset))?;
-            if next.kind & CONTINUES == 0 {
-                begun.extend_from_slice(&next.value);
-                next.value = std::mem::take(&mut begun).into();
+            if let Some(mut whole) = begun.take_if(|_| next.kind & CONTINUES == 0) {
+                next.value = whole
+                    .write_all(&next.value)
+                    .and_then(|()| spill::contents(whole))
+                    .with_context(no_room)?;
             }
             records.append(&mut more);
         }

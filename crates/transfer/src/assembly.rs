@@ -1,82 +1,77 @@
 //! Putting a snapshot's large collections together. Their heads and pages come in any order, and wait in a file.
 
 use std::collections::HashMap;
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use tempfile::SpooledTempFile;
 use tenure_collections::{Collection, Error, PageId, Pages, extent_of};
 use tenure_commands::STRING;
 
-use crate::parts;
 use crate::record::Record;
+use crate::{parts, spill};
 
-struct Filed {
-    number: u32,
-    length: u32,
-    offset: u64,
+pub(crate) struct Assembly<'a> {
+    directory: &'a Path,
+    file: SpooledTempFile,
+    length: usize,
+    heads: Vec<Record>,
+    places: HashMap<PageId, Range<usize>>,
 }
 
-pub(crate) struct Assembly<F> {
-    file: F,
-    length: u64,
-    heads: Vec<(u64, Record)>,
-    /// By collection.
-    pages: HashMap<u64, Vec<Filed>>,
-}
-
-impl<F: Read + Write + Seek> Assembly<F> {
-    pub fn new(file: F) -> Assembly<F> {
-        Assembly { file, length: 0, heads: Vec::new(), pages: HashMap::new() }
+impl<'a> Assembly<'a> {
+    pub fn new(directory: &'a Path) -> Assembly<'a> {
+        Assembly {
+            directory,
+            file: spill::create_in(directory),
+            length: 0,
+            heads: Vec::new(),
+            places: HashMap::new(),
+        }
     }
 
     /// Leaves the records that are whole by themselves.
     pub fn take(&mut self, records: &mut Vec<Record>, pages: &[(PageId, Bytes)]) -> io::Result<()> {
-        records.retain(|record| {
-            let Some(extent) = extent_of(&record.value).filter(|_| record.kind != STRING) else {
-                return true;
-            };
+        for head in
+            records.extract_if(.., |record| record.kind != STRING && extent_of(&record.value).is_some())
+        {
             // Copies, since they share a buffer with all the rest of their reply.
-            let [key, value] = [&record.key, &record.value].map(|bytes| Bytes::copy_from_slice(bytes));
-            self.heads.push((extent.collection, Record { key, value, ..*record }));
-            false
-        });
+            let [key, value] = [&head.key, &head.value].map(|bytes| Bytes::copy_from_slice(bytes));
+            self.heads.push(Record { key, value, ..head });
+        }
         for (id, page) in pages {
-            let filed = Filed { number: id.number, length: page.len() as u32, offset: self.length };
-            self.pages.entry(id.collection).or_default().push(filed);
+            self.places.insert(*id, self.length..self.length + page.len());
             self.file.write_all(page)?;
-            self.length += page.len() as u64;
+            self.length += page.len();
         }
         Ok(())
     }
 
     /// Each is verified, so that a backup never lacks part of a collection unnoticed.
-    pub fn finish(mut self) -> impl Iterator<Item = Result<Record>> {
-        std::mem::take(&mut self.heads).into_iter().map(move |(collection, head)| {
-            let pages = self.read(collection)?;
-            let bundle = Collection::verify(&head.value, &pages)
-                .and_then(|_| parts::bundle(&Collection::open(&head.value, &pages)?));
-            let value = bundle.with_context(|| format!("cannot save \"{}\"", head.key.escape_ascii()))?;
+    pub fn finish(self) -> io::Result<impl Iterator<Item = Result<Record>>> {
+        let pages = Filed { bytes: spill::contents(self.file)?, places: self.places };
+        Ok(self.heads.into_iter().map(move |head| {
+            let bundle = || {
+                Collection::verify(&head.value, &pages)?;
+                parts::bundle(&Collection::open(&head.value, &pages)?, self.directory)
+            };
+            let value = bundle().with_context(|| format!("cannot save \"{}\"", head.key.escape_ascii()))?;
             Ok(Record { value, ..head })
-        })
-    }
-
-    fn read(&mut self, collection: u64) -> io::Result<Loaded> {
-        let read = |filed: Filed| {
-            let mut page = vec![0; filed.length as usize];
-            self.file.seek(SeekFrom::Start(filed.offset))?;
-            self.file.read_exact(&mut page).map(|()| (filed.number, page))
-        };
-        self.pages.remove(&collection).into_iter().flatten().map(read).collect::<Result<_, _>>().map(Loaded)
+        }))
     }
 }
 
-/// One collection's pages, by number.
-struct Loaded(HashMap<u32, Vec<u8>>);
+struct Filed {
+    bytes: Bytes,
+    places: HashMap<PageId, Range<usize>>,
+}
 
-impl Pages for Loaded {
+impl Pages for Filed {
     fn page(&self, id: PageId) -> Result<&[u8], Error> {
-        self.0.get(&id.number).map(Vec::as_slice).ok_or(Error::Damaged)
+        self.places.get(&id).map(|place| &self.bytes[place.clone()]).ok_or(Error::Damaged)
     }
 
     fn max_record_bytes(&self) -> usize {

@@ -10,7 +10,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use tempfile::{SpooledTempFile, spooled_tempfile_in};
+use tempfile::SpooledTempFile;
 
 use crate::archive::{Reader, Writer};
 use crate::assembly::Assembly;
@@ -18,15 +18,13 @@ use crate::cluster::Cluster;
 use crate::options::Options;
 use crate::pace::{Pace, Tally};
 use crate::snapshot::{Portion, Snapshot};
-use crate::unnamed_file;
 use crate::workers::run_jobs;
+use crate::{spill, unnamed_file};
 
 const PORTION_KEYS: usize = 128;
 const ATTEMPTS: usize = 20;
 /// An owner keeps no snapshot for a second after it has run out of room, so the attempts must last longer.
 const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
-/// Of one job. The rest of a larger partition waits on disk.
-const SPOOL_MEMORY_BYTES: usize = 4 << 20;
 /// Well within the time that an owner keeps a snapshot which nobody reads.
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 
@@ -51,10 +49,9 @@ pub fn run(args: Args) -> Result<()> {
 
     let first_slots = cluster.partitions()?.into_iter().map(Ok);
     run_jobs(args.options.jobs, &cluster, first_slots, |cluster, slot| {
-        let mut spool = save_partition(cluster, slot, &pace, directory)?;
-        spool.rewind()?;
+        let mut saved = save_partition(cluster, slot, &pace, directory)?;
         let mut writer = writer.lock().expect("no worker panics");
-        Reader::new(spool)?.try_for_each(|records| writer.write(&records?).with_context(unwritable))
+        saved.try_for_each(|records| writer.write(&records?).with_context(unwritable))
     })?;
 
     let whole = writer.into_inner().expect("no worker panics").finish().with_context(unwritable)?;
@@ -64,17 +61,17 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// Returns a backup of just this partition, so that an attempt which fails leaves nothing in the real one.
-fn save_partition(
+pub(crate) fn save_partition(
     cluster: &mut Cluster,
     slot: u16,
     pace: &Pace,
     directory: &Path,
-) -> Result<SpooledTempFile> {
+) -> Result<Reader<SpooledTempFile>> {
     let unwritable = || format!("cannot write in {}", directory.display());
     for _ in 0..ATTEMPTS {
-        let mut spool = Writer::new(spooled_tempfile_in(SPOOL_MEMORY_BYTES, directory))?;
+        let mut spool = Writer::new(spill::create_in(directory))?;
         let (mut snapshot, mut tally) = (Snapshot::new(slot), Tally::default());
-        let mut large = Assembly::new(spooled_tempfile_in(SPOOL_MEMORY_BYTES, directory));
+        let mut large = Assembly::new(directory);
         while let Some(Portion { mut records, pages }) = snapshot.next_portion(cluster, PORTION_KEYS)? {
             pace.charge_pieces(pages.iter().map(|(_, page)| page.len()).sum(), &mut tally);
             let due = pace.charge(&records, &mut tally);
@@ -86,8 +83,10 @@ fn save_partition(
             }
             sleep(due.saturating_duration_since(Instant::now()));
             if snapshot.is_finished() {
-                large.finish().try_for_each(|record| spool.write(&[record?]).with_context(unwritable))?;
-                return spool.finish().with_context(unwritable);
+                large.finish()?.try_for_each(|record| spool.write(&[record?]).with_context(unwritable))?;
+                let mut whole = spool.finish().with_context(unwritable)?;
+                whole.rewind()?;
+                return Reader::new(whole);
             }
         }
         pace.retract(tally);

@@ -29,7 +29,7 @@ struct Peek {
 pub(crate) struct Cluster {
     seed: Endpoint,
     /// Every connection must show it, because a node's address can pass to another cluster.
-    pool: Option<String>,
+    pub pool: Option<String>,
     /// Shared by all clones, and kept fresh, so that a job that has waited for long still knows a live node.
     map: Arc<Mutex<Arc<SlotMap>>>,
     connections: BTreeMap<String, Connection>,
@@ -54,8 +54,7 @@ impl Clone for Cluster {
 impl Cluster {
     pub fn open(seed: Endpoint) -> Result<Cluster> {
         let mut connection = Connection::open(&seed)?;
-        let known = connection.call(&["COMMAND", "INFO", "TENURE.LOAD"])?;
-        ensure!(known != Value::Array(vec![Value::Null]), "{} is not a Tenure node", seed.address);
+        ensure!(is_tenure(&mut connection)?, "{} is not a Tenure node", seed.address);
         let map = SlotMap::fetch(&mut connection, &seed.address)?;
         let pool = pool_of(&mut connection)?;
         let map = Arc::new(Mutex::new(Arc::new(map)));
@@ -237,6 +236,10 @@ impl Cluster {
         };
         action(connection).inspect_err(|_| _ = self.connections.remove(node))
     }
+}
+
+pub(crate) fn is_tenure(connection: &mut Connection) -> Result<bool> {
+    Ok(connection.call(&["COMMAND", "INFO", "TENURE.LOAD"])? != Value::Array(vec![Value::Null]))
 }
 
 /// `None` for a release before 0.3.0.

@@ -8,7 +8,7 @@ use tenure_resp::Value;
 use crate::cluster::Cluster;
 
 /// A source whose clock is this close to the cluster's has its deadlines copied exactly.
-const AGREEMENT_MS: i64 = 1000;
+pub(crate) const AGREEMENT_MS: i64 = 1000;
 
 /// What the clock that a batch's deadlines go by showed, at some instant after `asked`.
 pub(crate) struct SourceTime {
@@ -41,7 +41,7 @@ pub(crate) fn time_of(cluster: &mut Cluster) -> Result<i64> {
     unix_ms(&reply[0]).context("the reply to TIME is malformed")
 }
 
-fn unix_ms(time: &Value) -> Option<i64> {
+pub(crate) fn unix_ms(time: &Value) -> Option<i64> {
     let [seconds, micros] = time.as_array()? else { return None };
     let number = |value: &Value| value.as_text()?.parse::<i64>().ok();
     Some(number(seconds)? * 1000 + number(micros)? / 1000)

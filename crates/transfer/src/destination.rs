@@ -1,4 +1,4 @@
-//! Writing records into Tenure, for restore and import.
+//! Writing records into Tenure, for restore, import and export.
 
 use std::io::{Write, stdout};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,16 +9,15 @@ use indicatif::HumanCount;
 use tenure_resp::Value;
 
 use crate::cluster::Cluster;
-use crate::connection::printable;
-use crate::options::Options;
+use crate::connection::{Endpoint, printable};
 use crate::pace::Pace;
 use crate::parts;
 use crate::record::{Omission, Record};
 use crate::writing::{Runs, write};
 
 /// Connects to the cluster, which must be empty unless it `may_hold_keys`.
-pub(crate) fn open_destination(options: &Options, may_hold_keys: bool, advice: &str) -> Result<Cluster> {
-    let mut cluster = Cluster::open(options.endpoint()?)?;
+pub(crate) fn open_destination(seed: Endpoint, may_hold_keys: bool, advice: &str) -> Result<Cluster> {
+    let mut cluster = Cluster::open(seed)?;
     // No key has this version, so nothing is written.
     let load = ["TENURE.LOAD", "", "0", "0", "", "none", "0", "0", "0", "0", "0"];
     let answer = cluster.pipeline(&[0], |_, connection| connection.queue(&load))?;

@@ -59,7 +59,7 @@ pub fn run(args: Args) -> Result<()> {
         true => "--follow needs an empty one",
         false => "pass --overwrite to replace those of the same name",
     };
-    let mut copier = Copier::new(open_destination(&args.options, args.overwrite, advice)?, nodes);
+    let mut copier = Copier::new(open_destination(args.options.endpoint()?, args.overwrite, advice)?, nodes);
 
     let mut databases = copier.databases()?;
     let existing = match (args.overwrite, args.follow) {

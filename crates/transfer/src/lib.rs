@@ -1,6 +1,6 @@
-//! `tenure backup`, `tenure restore` and `tenure import`.
+//! `tenure backup`, `tenure restore`, `tenure import` and `tenure export`.
 //!
-//! All three are ordinary cluster clients, so they work on a live cluster, through moves and crashes, and can
+//! All are ordinary cluster clients, so they work on a live cluster, through moves and crashes, and can
 //! break none of its rules. Several threads each pipeline one small batch at a time, under one shared rate.
 
 mod archive;
@@ -12,7 +12,10 @@ mod connection;
 mod copier;
 mod deadlines;
 mod destination;
+pub mod export;
+mod exporter;
 mod follow;
+mod foreign;
 pub mod import;
 mod listing;
 mod node;
@@ -24,6 +27,7 @@ pub mod restore;
 mod slot_map;
 mod snapshot;
 mod source;
+mod spill;
 mod unnamed_file;
 mod wholeness;
 mod workers;

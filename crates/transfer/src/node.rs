@@ -1,4 +1,4 @@
-//! One primary or replica of an import's source, through lost connections.
+//! One primary or replica of an import's source or an export's destination, through lost connections.
 
 use std::thread::sleep;
 use std::time::Instant;
@@ -16,7 +16,7 @@ pub(crate) struct Node {
     /// Every connection must find it, or neither a cursor nor what was copied before is any good.
     data_set: DataSet,
     /// `None` if the source is not a cluster.
-    slots: Option<SlotMap>,
+    pub slots: Option<SlotMap>,
     source: Option<Source>,
 }
 

@@ -7,7 +7,7 @@ use tenure_verbs::read_password;
 
 use crate::connection::Endpoint;
 
-/// The flags that all three commands take.
+/// The flags that all the commands take.
 #[derive(clap::Args)]
 pub(crate) struct Options {
     /// Any compute node of the Tenure cluster

@@ -62,6 +62,15 @@ pub(crate) struct Pace {
 impl Pace {
     pub fn new(bytes_per_second: u64, expected_keys: u64) -> Pace {
         let bar = progress_bar(expected_keys, "{wide_bar} {human_pos}/{human_len} keys, {eta} left");
+        Pace::with(bytes_per_second, bar)
+    }
+
+    /// With no progress bar.
+    pub fn unseen(bytes_per_second: u64) -> Pace {
+        Pace::with(bytes_per_second, ProgressBar::hidden())
+    }
+
+    fn with(bytes_per_second: u64, bar: ProgressBar) -> Pace {
         Pace { bytes_per_second, next_batch_at: Mutex::new(Instant::now()), bytes: AtomicU64::new(0), bar }
     }
 

@@ -6,12 +6,14 @@
 //! A record holds it as one head of any length, or as a *bundle*: the byte 4, and each part after its length (u32).
 
 use std::hash::{BuildHasher, RandomState};
+use std::io::Write;
+use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use bytes::{Buf, BufMut, Bytes};
-use tenure_collections::{Collection, Error, Inline, VERSION};
+use bytes::{Buf, Bytes};
+use tenure_collections::{Collection, Inline, VERSION};
 use tenure_commands::STRING;
 use tenure_resp::{Value, key_slot};
 
@@ -19,6 +21,7 @@ use crate::cluster::Cluster;
 use crate::destination::Existing;
 use crate::pace::{Pace, Tally};
 use crate::record::Record;
+use crate::spill;
 use crate::writing::{Runs, cluster_time, write};
 
 const BUNDLE: u8 = 4;
@@ -28,17 +31,21 @@ const PART_BYTES: usize = 128 << 10;
 const STAGING_LIFE: Duration = Duration::from_secs(300);
 const NO_PAGES: Inline = Inline { max_record_bytes: usize::MAX };
 
-/// The value for a record of this collection.
-pub(crate) fn bundle(collection: &Collection<'_>) -> Result<Bytes, Error> {
-    let (mut parts, mut bundle) = (collection.parts(PART_BYTES).peekable(), vec![BUNDLE]);
-    while let Some(part) = parts.next().transpose()? {
-        if bundle.len() == 1 && parts.peek().is_none() {
-            return Ok(part.into());
-        }
-        bundle.put_u32_le(part.len() as u32);
-        bundle.put_slice(&part);
+/// The value for a record of this collection. A long one is kept in `directory`.
+pub(crate) fn bundle(collection: &Collection<'_>, directory: &Path) -> Result<Bytes> {
+    let mut parts = collection.parts(PART_BYTES).peekable();
+    let first = parts.next().expect("there is at least one")?;
+    if parts.peek().is_none() {
+        return Ok(first.into());
     }
-    Ok(bundle.into())
+    let mut bundle = spill::create_in(directory);
+    bundle.write_all(&[BUNDLE])?;
+    for part in [Ok(first)].into_iter().chain(parts) {
+        let part = part?;
+        bundle.write_all(&(part.len() as u32).to_le_bytes())?;
+        bundle.write_all(&part)?;
+    }
+    Ok(spill::contents(bundle)?)
 }
 
 pub(crate) fn is_large(record: &Record) -> bool {
@@ -49,7 +56,7 @@ pub(crate) fn is_large(record: &Record) -> bool {
         )
 }
 
-fn parts_of(value: &Bytes) -> Option<Vec<Bytes>> {
+pub(crate) fn parts_of(value: &Bytes) -> Option<Vec<Bytes>> {
     if value[0] != BUNDLE {
         return Collection::open(value, &NO_PAGES)
             .ok()?
@@ -65,10 +72,15 @@ fn parts_of(value: &Bytes) -> Option<Vec<Bytes>> {
     Some(parts)
 }
 
-fn staging_key(slot: u16) -> Bytes {
+/// The start of a staging key in this slot.
+pub(crate) fn staging_prefix(slot: u16) -> String {
     let tag =
         (0_u32..).find(|tag| key_slot(tag.to_string().as_bytes()) == slot).expect("every slot has a number");
-    format!("tenure:loading:{{{tag}}}:{:x}", RandomState::new().hash_one(())).into()
+    format!("tenure:loading:{{{tag}}}:")
+}
+
+fn staging_key(slot: u16) -> Bytes {
+    format!("{}{:x}", staging_prefix(slot), RandomState::new().hash_one(())).into()
 }
 
 /// Returns what `TENURE.LOAD` would have answered.

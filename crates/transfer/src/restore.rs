@@ -39,8 +39,11 @@ pub fn run(args: Args) -> Result<()> {
     let may_hold_keys = args.overwrite || args.only_missing;
     let advice = "pass --only-missing to keep those of the same name, or --overwrite to replace them";
     // The destination is looked at first, because checking a large file takes a while.
-    let cluster =
-        if args.check { None } else { Some(open_destination(&args.options, may_hold_keys, advice)?) };
+    let cluster = if args.check {
+        None
+    } else {
+        Some(open_destination(args.options.endpoint()?, may_hold_keys, advice)?)
+    };
     let keys = check(&file).with_context(unusable)?;
     let Some(cluster) = cluster else {
         eprintln!("{} is whole, and holds {} keys", args.file.display(), HumanCount(keys));

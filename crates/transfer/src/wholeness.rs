@@ -12,7 +12,7 @@ use crate::slot_map::SlotMap;
 /// With less, a source would evict keys for the import's first requests, before anything could count them.
 const LEAST_ROOM_BYTES: u64 = 1 << 20;
 const RAISE_MAXMEMORY: &str =
-    "raise its maxmemory by a tenth, and by 64 MiB or more, until the import has ended";
+    "raise its maxmemory by a tenth, and by 64 MiB or more, until the copy has ended";
 const MIGRATIONS: [&str; 3] =
     ["cmdstat_migrate", "cmdstat_cluster|migrateslots", "cmdstat_cluster|syncslots"];
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);
@@ -76,13 +76,10 @@ impl DataSet {
             later.marks == self.marks,
             "{address} restarted, changed its role, or swapped or reloaded its data meanwhile"
         );
-        ensure!(
-            later.migrations == self.migrations,
-            "the source cluster has been moving slots, at {address}"
-        );
+        ensure!(later.migrations == self.migrations, "the cluster of {address} has been moving slots");
         ensure!(
             later.evictions == self.evictions,
-            "{address} has evicted keys meanwhile, perhaps to make room for the import's requests; {RAISE_MAXMEMORY}"
+            "{address} has evicted keys meanwhile, perhaps to make room for the copy; {RAISE_MAXMEMORY}"
         );
         Ok(())
     }
@@ -101,7 +98,7 @@ fn confirm_room_in(info: &Report, address: &str) -> Result<()> {
     let used = bytes("used_memory").saturating_sub(bytes("mem_not_counted_for_evict"));
     ensure!(
         !evicts || used + LEAST_ROOM_BYTES <= bytes("maxmemory"),
-        "{address} is so full that reading it would make it evict keys; {RAISE_MAXMEMORY}"
+        "{address} is so full that the copy would make it evict keys; {RAISE_MAXMEMORY}"
     );
     Ok(())
 }

@@ -55,6 +55,8 @@ pub enum Subcommand {
     Restore(tenure_transfer::restore::Args),
     /// Copy the keys of a running Redis or Valkey into a cluster
     Import(tenure_transfer::import::Args),
+    /// Copy a live cluster into Redis, Valkey or another Tenure
+    Export(tenure_transfer::export::Args),
 }
 
 impl Subcommand {
@@ -86,6 +88,7 @@ impl Subcommand {
             Subcommand::Backup(args) => tenure_transfer::backup::run(args)?,
             Subcommand::Restore(args) => tenure_transfer::restore::run(args)?,
             Subcommand::Import(args) => tenure_transfer::import::run(args)?,
+            Subcommand::Export(args) => tenure_transfer::export::run(args)?,
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -26,7 +26,7 @@ fn cluster_of(memory_bytes: u64) -> Cluster {
 }
 
 /// Until it is answered with anything but a request to try again.
-fn insist(server: &mut impl Server, command: &str) -> Value {
+pub fn insist(server: &mut impl Server, command: &str) -> Value {
     let began = Instant::now();
     loop {
         match server.say(command) {
@@ -36,7 +36,7 @@ fn insist(server: &mut impl Server, command: &str) -> Value {
     }
 }
 
-fn many(start: &str, numbers: impl Iterator<Item = u32>, item: impl Fn(u32) -> String) -> String {
+pub fn many(start: &str, numbers: impl Iterator<Item = u32>, item: impl Fn(u32) -> String) -> String {
     numbers.fold(start.to_owned(), |command, number| command + " " + &item(number))
 }
 

@@ -27,7 +27,7 @@ const REMOVED_AT_ONCE: u64 = 256;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Summary {
     next_arrival: u32,
-    horizon_ms: u64,
+    pub horizon_ms: u64,
     /// The first after the horizon.
     next_ms: Option<u64>,
     /// Only if every field has one.
@@ -78,7 +78,7 @@ pub(crate) struct Mapped<'a> {
 }
 
 /// An arrival and a field.
-fn decode(mut stored: &[u8]) -> Result<(u32, Field<'_>), Error> {
+pub(crate) fn decode(mut stored: &[u8]) -> Result<(u32, Field<'_>), Error> {
     let word = stored.try_get_u32().map_err(|_| Error::Damaged)?;
     let deadline_ms =
         (word % 2 == 1).then(|| stored.try_get_u64()).transpose().map_err(|_| Error::Damaged)?;

@@ -20,7 +20,7 @@ use crate::collection::exactly;
 use crate::failure::Outcome;
 
 pub(super) const GROUPS: Map = 1;
-const CONSUMERS: Map = 2;
+pub(super) const CONSUMERS: Map = 2;
 pub(super) const PENDING: Map = 3;
 pub(super) const OWNED: Map = 4;
 /// A consumer that only asks is noted as seen at most this often, since that is a write.
@@ -64,7 +64,7 @@ fn take_optional(stored: &mut &[u8]) -> Option<u64> {
 }
 
 impl Group {
-    fn decode(stored: &[u8]) -> Result<Group, Error> {
+    pub(super) fn decode(stored: &[u8]) -> Result<Group, Error> {
         let mut stored = &exactly::<24>(stored)?[..];
         Ok(Group { last_id: Id(stored.get_u128()), entries_read: take_optional(&mut stored) })
     }
@@ -78,7 +78,7 @@ impl Consumer {
 }
 
 impl Pending {
-    fn decode(stored: &[u8]) -> Result<Pending, Error> {
+    pub(super) fn decode(stored: &[u8]) -> Result<Pending, Error> {
         let (mut numbers, consumer) = stored.split_at_checked(16).ok_or(Error::Damaged)?;
         Ok(Pending {
             consumer: consumer.into(),

@@ -5,6 +5,7 @@
 //! All numbers are big-endian.
 
 pub(crate) mod claim;
+mod exported;
 pub(crate) mod groups;
 mod id;
 pub(crate) mod info;
@@ -33,6 +34,14 @@ pub struct History {
     pub entries_added: u64,
 }
 
+impl History {
+    fn decode(stored: &[u8]) -> Result<History, Error> {
+        let mut stored = &if stored.is_empty() { [0; 40] } else { exactly(stored)? }[..];
+        let (last_id, max_deleted_id) = (Id(stored.get_u128()), Id(stored.get_u128()));
+        Ok(History { last_id, max_deleted_id, entries_added: stored.get_u64() })
+    }
+}
+
 /// An id, and the stored fields.
 type Entry<'a> = (Id, &'a [u8]);
 
@@ -47,10 +56,7 @@ impl<'a> Stream<'a> {
     }
 
     pub fn of(open: Open<'a>) -> Outcome<Stream<'a>> {
-        let stored = if open.meta().is_empty() { [0; 40] } else { exactly(open.meta())? };
-        let mut stored = &stored[..];
-        let (last_id, max_deleted_id) = (Id(stored.get_u128()), Id(stored.get_u128()));
-        Ok(Stream { open, history: History { last_id, max_deleted_id, entries_added: stored.get_u64() } })
+        Ok(Stream { history: History::decode(open.meta())?, open })
     }
 
     fn exists(&self) -> bool {
@@ -126,6 +132,11 @@ fn joined(parts: &[&[u8]]) -> KeyBuffer {
     key
 }
 
+fn take_word<'a>(stored: &mut &'a [u8]) -> Result<&'a [u8], Error> {
+    let length = stored.try_get_u32().map_err(|_| Error::Damaged)?;
+    stored.split_off(..length as usize).ok_or(Error::Damaged)
+}
+
 /// Without fields if it has been deleted.
 fn reply_entry(id: Id, fields: Option<&[u8]>, keys: &Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     reply.array(2);
@@ -136,9 +147,9 @@ fn reply_entry(id: Id, fields: Option<&[u8]>, keys: &Scope<'_>, reply: &mut Repl
     };
     let mut words = smallvec::SmallVec::<[&[u8]; 16]>::new();
     while !rest.is_empty() {
-        let length = rest.try_get_u32().map_err(|_| Error::Damaged)?;
-        words.push(rest.split_off(..length as usize).ok_or(Error::Damaged)?);
-        keys.hold(length as usize)?;
+        let word = take_word(&mut rest)?;
+        keys.hold(word.len())?;
+        words.push(word);
     }
     reply.array(words.len());
     words.iter().for_each(|word| reply.bulk(word));

@@ -1,0 +1,99 @@
+//! `tenure export`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use tenure_tls::Trust;
+use tenure_verbs::read_password;
+
+use crate::cluster::{Cluster, is_tenure};
+use crate::connection::{Connection, Endpoint};
+use crate::deadlines::{AGREEMENT_MS, time_of, unix_ms};
+use crate::destination::{Existing, Loader, open_destination};
+use crate::exporter::{Destination, Exporter};
+use crate::foreign::Foreign;
+use crate::node::Node;
+use crate::options::Options;
+use crate::pace::Pace;
+use crate::source::Source;
+use crate::workers::run_jobs;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A Redis or Valkey server, or any node of a cluster of them, or of another Tenure
+    #[arg(long, value_name = "HOST:PORT")]
+    to: String,
+    /// The destination's user, if not the default one
+    #[arg(long, value_name = "NAME", requires = "to_password_file")]
+    to_user: Option<String>,
+    /// A file whose first line is the destination's password
+    #[arg(long, value_name = "FILE")]
+    to_password_file: Option<PathBuf>,
+    /// Connect to the destination with TLS, and trust the certificate authorities in this file (PEM)
+    #[arg(long, value_name = "FILE", help_heading = "TLS")]
+    to_tls_ca: Option<PathBuf>,
+    /// The name that the destination's certificates must have [default: the host in each address]
+    #[arg(long, value_name = "NAME", requires = "to_tls_ca", help_heading = "TLS")]
+    to_tls_name: Option<String>,
+    /// Show the destination this certificate chain (PEM)
+    #[arg(long, value_name = "FILE", requires_all = ["to_tls_ca", "to_tls_key"], help_heading = "TLS")]
+    to_tls_cert: Option<PathBuf>,
+    /// That certificate's private key (PEM, not encrypted)
+    #[arg(long, value_name = "FILE", requires = "to_tls_cert", help_heading = "TLS")]
+    to_tls_key: Option<PathBuf>,
+    /// Write into a destination that already holds keys, replacing those of the same name
+    #[arg(long)]
+    overwrite: bool,
+    #[command(flatten)]
+    options: Options,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let password = args.to_password_file.as_deref().map(read_password).transpose()?;
+    let (name, own) = (args.to_tls_name.as_deref(), args.to_tls_cert.zip(args.to_tls_key));
+    let trust = args.to_tls_ca.map(|path| Trust::presenting(&path, name, own)).transpose()?;
+    let seed = Endpoint { address: args.to, user: args.to_user, password, trust };
+    let mut source = Cluster::open(args.options.endpoint()?)?;
+
+    let advice = "pass --overwrite to replace those of the same name";
+    let existing = if args.overwrite { Existing::Replaced } else { Existing::Unexpected };
+    let (loader, writing) =
+        (Loader::new(Pace::unseen(args.options.rate), existing), Pace::unseen(args.options.rate));
+    let mut nodes = Vec::new();
+    let destination = if is_tenure(&mut Connection::open(&seed)?)? {
+        let cluster = open_destination(seed, args.overwrite, advice).context("cannot use the destination")?;
+        ensure!(cluster.pool != source.pool, "the destination is the same cluster");
+        Destination::Tenure(cluster, &loader)
+    } else {
+        nodes = Node::discover(&seed)?;
+        for node in &mut nodes {
+            let is_empty = node.using(Source::databases)?.is_empty();
+            ensure!(args.overwrite || is_empty, "{} already holds keys; {advice}", node.endpoint.address);
+            confirm_clock(node, &mut source)?;
+        }
+        Destination::Foreign(Foreign::new(seed, nodes[0].slots.clone()), &writing)
+    };
+
+    let (pace, first_slots) = (Pace::new(args.options.rate, source.key_count()?), source.partitions()?);
+    let exporter = Exporter { source, destination, pace: &pace };
+    run_jobs(args.options.jobs, &exporter, first_slots.into_iter().map(Ok), Exporter::copy_partition)
+        .and_then(|()| nodes.iter_mut().try_for_each(Node::confirm))
+        .context("the export is incomplete, and must be run again with --overwrite")?;
+    pace.finish("Exported");
+    Ok(())
+}
+
+/// Deadlines are copied as they are.
+fn confirm_clock(node: &mut Node, source: &mut Cluster) -> Result<()> {
+    let before_ms = time_of(source)?;
+    let time = node.using(|server| server.connection.call(&["TIME"]))?;
+    let (own_ms, after_ms) = (unix_ms(&time).context("the reply to TIME is malformed")?, time_of(source)?);
+    let apart_ms = (before_ms - own_ms).max(own_ms - after_ms);
+    ensure!(
+        apart_ms <= AGREEMENT_MS,
+        "the clock of {} is {} s from the cluster's, so keys would expire at the wrong time there",
+        node.endpoint.address,
+        apart_ms / 1000
+    );
+    Ok(())
+}

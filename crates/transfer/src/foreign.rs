@@ -1,0 +1,124 @@
+//! Writing records into Valkey or Redis, with ordinary commands.
+//!
+//! A lost connection ends the export. What was sent on it could still land on a later write, and nothing there would stop it.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use tenure_commands::{STRING, has_own_deadline, rebuild};
+use tenure_resp::{Value, key_slot};
+
+use crate::cluster::PATIENCE;
+use crate::connection::{Connection, Endpoint, printable};
+use crate::parts::{is_large, parts_of, staging_prefix};
+use crate::record::Record;
+use crate::slot_map::SlotMap;
+
+/// On one connection.
+const MOST_UNANSWERED_BYTES: usize = 256 << 10;
+
+pub(crate) struct Foreign {
+    seed: Endpoint,
+    /// `None` if it is not a cluster.
+    slots: Option<SlotMap>,
+    pipes: BTreeMap<String, Pipe>,
+}
+
+/// A client of the same servers, with connections of its own.
+impl Clone for Foreign {
+    fn clone(&self) -> Foreign {
+        Foreign::new(self.seed.clone(), self.slots.clone())
+    }
+}
+
+impl Foreign {
+    pub fn new(seed: Endpoint, slots: Option<SlotMap>) -> Foreign {
+        Foreign { seed, slots, pipes: BTreeMap::new() }
+    }
+
+    /// Each key is replaced in one step.
+    pub fn write(&mut self, records: &[Record], gone: &[Bytes]) -> Result<()> {
+        records.iter().try_for_each(|record| self.pipe_for(&record.key)?.put(record))?;
+        gone.iter().try_for_each(|key| self.pipe_for(key)?.send(key, &[b"UNLINK", key]))?;
+        self.pipes.values_mut().try_for_each(|pipe| pipe.connection.flush())?;
+        self.pipes.values_mut().try_for_each(Pipe::settle)
+    }
+
+    fn pipe_for(&mut self, key: &[u8]) -> Result<&mut Pipe> {
+        let address = self.slots.as_ref().map_or(&self.seed.address[..], |slots| slots.owner(key_slot(key)));
+        if !self.pipes.contains_key(address) {
+            let mut connection = Connection::open(&self.seed.at(address))?;
+            connection.wait_up_to(PATIENCE)?;
+            self.pipes
+                .insert(address.to_owned(), Pipe { connection, unanswered: Vec::new(), unanswered_bytes: 0 });
+        }
+        Ok(self.pipes.get_mut(address).expect("it is open"))
+    }
+}
+
+struct Pipe {
+    connection: Connection,
+    /// The key that each command is for.
+    unanswered: Vec<Bytes>,
+    unanswered_bytes: usize,
+}
+
+impl Pipe {
+    fn put(&mut self, record @ Record { key, kind, deadline_ms, value }: &Record) -> Result<()> {
+        let deadline =
+            (*deadline_ms != 0 && has_own_deadline(*kind)).then(|| deadline_ms.to_string().into_bytes());
+        if *kind == STRING {
+            return match deadline {
+                Some(deadline) => self.send(key, &[b"SET", key, value, b"PXAT", &deadline]),
+                None => self.send(key, &[b"SET", key, value]),
+            };
+        }
+        if is_large(record) {
+            // The same in every run, so that the next removes what a stopped one has left.
+            let staging = [staging_prefix(key_slot(key)).as_bytes(), key].concat();
+            let parts = parts_of(value)
+                .with_context(|| format!("the value of \"{}\" is malformed", key.escape_ascii()))?;
+            self.send(key, &[b"UNLINK", &staging])?;
+            rebuild(&staging, *kind, &parts, &mut |command| self.send(key, command))?;
+            self.settle()?;
+            self.begin_replacing(key)?;
+            self.send(key, &[b"RENAME", &staging, key])?;
+        } else {
+            self.begin_replacing(key)?;
+            rebuild(key, *kind, &[value], &mut |command| self.send(key, command))?;
+        }
+        deadline.map_or(Ok(()), |deadline| self.send(key, &[b"PEXPIREAT", key, &deadline]))?;
+        self.send(key, &[b"EXEC"])
+    }
+
+    fn begin_replacing(&mut self, key: &Bytes) -> Result<()> {
+        self.send(key, &[b"MULTI"])?;
+        self.send(key, &[b"UNLINK", key])
+    }
+
+    fn send(&mut self, key: &Bytes, command: &[&[u8]]) -> Result<()> {
+        self.connection.queue(command);
+        self.unanswered.push(key.clone());
+        self.unanswered_bytes += command.iter().map(|word| word.len()).sum::<usize>();
+        if self.unanswered_bytes > MOST_UNANSWERED_BYTES { self.settle() } else { Ok(()) }
+    }
+
+    fn settle(&mut self) -> Result<()> {
+        self.unanswered_bytes = 0;
+        for key in self.unanswered.drain(..) {
+            let reply = self.connection.receive()?;
+            for reply in reply.as_array().unwrap_or(std::slice::from_ref(&reply)) {
+                if let Value::Error(text) = reply {
+                    bail!(
+                        "{} refused \"{}\": {}",
+                        self.connection.address(),
+                        key.escape_ascii(),
+                        printable(text)
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+}
