@@ -59,6 +59,8 @@ pub enum ServerCommand {
     SlowLog,
     /// `TENURE.SNAPSHOT slot id cursor count`.
     Snapshot,
+    /// `TENURE.FEED slot id position`.
+    Feed,
     Time,
     Unwatch,
     Wait,

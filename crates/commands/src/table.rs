@@ -320,4 +320,5 @@ pub(crate) const ROWS: &[Command] = &[
     server("server", "tenure.peer", 3, Server::Peer, "Used between nodes, to forward requests"),
     server("server", "tenure.scan", 4, Server::ScanPartition, "List the keys of a slot's partition"),
     server("server", "tenure.snapshot", 5, Server::Snapshot, "Read a slot's partition as it was at one instant"),
+    server("server", "tenure.feed", 4, Server::Feed, "List the keys that have changed in a slot's partition"),
 ];

@@ -45,6 +45,7 @@ const COUNT: u8 = 5;
 const SNAPSHOT: u8 = 6;
 const EVAL: u8 = 7;
 const MAP_LIFE: u8 = 8;
+const FEED: u8 = 24;
 const ESCORTED: u8 = 32;
 const REPLACED: u8 = 64;
 const OPENING: u8 = 65;
@@ -259,6 +260,11 @@ fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
             output.put_u32_le(*count);
             SNAPSHOT
         }
+        Work::Listing(Listing::Feed { id, from }) => {
+            output.put_u64_le(*id);
+            output.put_u64_le(*from);
+            FEED
+        }
         Work::Escorted(escorted) => {
             output.put_u32_le(escorted.reads.len() as u32);
             escorted.reads.iter().for_each(|read| put_piece(output, read.request().frame()));
@@ -421,6 +427,12 @@ fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
                 (body.try_get_u64_le()?, body.try_get_u32_le()?, body.try_get_u32_le()?);
             return Ok(Work::Listing(Listing::Snapshot { id, from_hash, count }));
         }
+        FEED => {
+            return Ok(Work::Listing(Listing::Feed {
+                id: body.try_get_u64_le()?,
+                from: body.try_get_u64_le()?,
+            }));
+        }
         ESCORTED => Work::Escorted(decode_escorted(body)?),
         COUNT => return Ok(Work::Listing(Listing::Count)),
         MAP_LIFE => return Ok(Work::Listing(Listing::MapLife)),
@@ -489,6 +501,7 @@ mod tests {
             Work::Transaction(Arc::new(Transaction::new(vec![(Bytes::from("k"), 9)], steps))),
             Work::Listing(Listing::Scan { from_hash: 1, count: 2, kind: Some(0) }),
             Work::Listing(Listing::Snapshot { id: 1, from_hash: 2, count: 3 }),
+            Work::Listing(Listing::Feed { id: 1, from: 2 }),
             Work::Listing(Listing::Count),
             Work::Listing(Listing::MapLife),
         ];

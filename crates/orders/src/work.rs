@@ -58,6 +58,8 @@ pub enum Listing {
     Scan { from_hash: u32, count: u32, kind: Option<u8> },
     /// Replies as `TENURE.SNAPSHOT` does.
     Snapshot { id: u64, from_hash: u32, count: u32 },
+    /// Replies as `TENURE.FEED` does.
+    Feed { id: u64, from: u64 },
     /// Replies with the number of keys in the partition.
     Count,
     /// Replies with the seconds for which clients of the partition's node keep a slot map.

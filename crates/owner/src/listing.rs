@@ -9,7 +9,7 @@ use tenure_host::timeout;
 use tenure_orders::gauge::Charge;
 use tenure_orders::{Answer, Listing, PartitionId};
 use tenure_resp::Protocol;
-use tenure_store::{Length, ScanError};
+use tenure_store::{FeedPage, Length, ScanError};
 
 use crate::job::Source;
 use crate::owner::{Neighbour, Owner};
@@ -27,6 +27,7 @@ impl<N: Neighbour> Owner<N> {
                 LONGEST_SCAN_BYTES.min(count as usize * self.store.limits().key_bytes)
             }
             Listing::Snapshot { .. } => self.max_value_bytes,
+            Listing::Feed { .. } => FeedPage::MOST_BYTES,
         };
         let Some(_room) = self.room_for_page(most_bytes).await else {
             return self.answer(source, Answer::Refused(NO_ROOM_FOR_PAGE));
@@ -71,6 +72,17 @@ impl<N: Neighbour> Owner<N> {
                     reply.integer(cursor(next_hash));
                     reply.array(keys.len());
                     keys.iter().for_each(|(key, _)| reply.bulk(key));
+                })
+            }
+            Listing::Feed { id, from } => {
+                let page = self.store.read_feed(partition, id, from).await?;
+                self.scratch.encode(Protocol::Resp2, |reply| {
+                    let Some(FeedPage { id, position, is_last, bytes }) = page else { return reply.null() };
+                    reply.array(4);
+                    [id, position, is_last.into()]
+                        .into_iter()
+                        .for_each(|number| reply.integer(number.cast_signed()));
+                    reply.bulk(bytes);
                 })
             }
             Listing::Snapshot { id, from_hash, count } => {

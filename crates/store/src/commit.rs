@@ -23,6 +23,9 @@ impl<O: Operation> Ownership<O> {
         }
         let (ownership, partition) = (self.clone(), partition.clone());
         spawn(async move {
+            if !ownership.feed.is_known() {
+                Box::pin(ownership.look_for_feed(&partition)).await;
+            }
             while let Some((writes, has_puts)) = ownership.launch() {
                 count(&ownership.pool_work, WORK_OF_A_WRITE * writes.len());
                 ownership.queues.borrow_mut().bars_puts = has_puts && ownership.is_short_of_room();
@@ -65,6 +68,7 @@ impl<O: Operation> Ownership<O> {
         let queues = &mut *self.queues.borrow_mut();
         let has_puts =
             queues.staged.has_puts && queues.staged.writes.iter().any(|write| write.value.is_some());
+        self.stage_feed(queues);
         self.stage_receipts(queues).then(|| {
             std::mem::swap(&mut queues.staged, &mut queues.flying);
             queues.sent_jobs = queues.flying.jobs.len();
@@ -75,6 +79,7 @@ impl<O: Operation> Ownership<O> {
 
     /// Returns whether the key is known to have had a value.
     fn note_committed(&self, write: &Write) -> bool {
+        self.feed.note_committed(write);
         self.queues.borrow_mut().lines.note_committed(write);
         let values = &mut self.shared.cache.borrow_mut().values;
         match &write.value {

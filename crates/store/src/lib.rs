@@ -29,6 +29,7 @@ mod confirmation;
 mod costly;
 mod execute;
 mod expiry;
+mod feed;
 mod gather;
 mod holding;
 mod intake;
@@ -55,6 +56,7 @@ mod versions;
 mod view;
 
 pub use clock::{Clock, Time};
+pub use feed::FeedPage;
 pub use keys::{Entry, Keys};
 pub use meter::{BUDGET_BYTES, BUDGET_TIME};
 pub use moves::MoveError;

@@ -73,7 +73,7 @@ impl<O: Operation> Store<O> {
     }
 
     /// C12: the answer counts only if the partition is confirmed to be served here after it was found.
-    async fn as_owner<T>(
+    pub(crate) async fn as_owner<T>(
         &self,
         id: PartitionId,
         look: impl AsyncFnOnce(&Rc<Partition>) -> Result<T, Error>,

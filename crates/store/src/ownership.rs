@@ -11,6 +11,7 @@ use tenure_pool::{Moment, PartitionId};
 
 use crate::batch::Batch;
 use crate::confirmation::{Confirmations, Unconfirmed};
+use crate::feed::Feed;
 use crate::job::Job;
 use crate::lines::Lines;
 use crate::loads::{LOOKUPS_AT_ONCE, Loads};
@@ -37,6 +38,7 @@ pub(crate) struct Ownership<O> {
     pub partition: OnceCell<Result<Rc<Partition>, Error>>,
     pub queues: RefCell<Queues<O>>,
     pub paging: OnceCell<Paging>,
+    pub feed: Feed,
     pub observer: RefCell<Option<Rc<dyn Observer>>>,
     pub requests: Cell<u64>,
     /// How many listings of its keys have begun.
@@ -145,6 +147,7 @@ impl<O: Operation> Ownership<O> {
             partition: OnceCell::new(),
             queues: queues.into(),
             paging: OnceCell::new(),
+            feed: Feed::default(),
             observer: RefCell::default(),
             requests: Cell::new(0),
             listings: Cell::new(0),

@@ -11,12 +11,14 @@ use crate::connection::{Connection, Endpoint};
 use crate::deadlines::{AGREEMENT_MS, time_of, unix_ms};
 use crate::destination::{Existing, Loader, open_destination};
 use crate::exporter::{Destination, Exporter};
+use crate::follow::CutOver;
 use crate::foreign::Foreign;
 use crate::node::Node;
 use crate::options::Options;
-use crate::pace::Pace;
+use crate::pace::{Batcher, Pace};
 use crate::source::Source;
-use crate::workers::run_jobs;
+use crate::standby::Standby;
+use crate::workers::run_jobs_on;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,6 +43,9 @@ pub struct Args {
     /// That certificate's private key (PEM, not encrypted)
     #[arg(long, value_name = "FILE", requires = "to_tls_cert", help_heading = "TLS")]
     to_tls_key: Option<PathBuf>,
+    /// Keep copying the cluster's changes. To cut over, stop its writers and send SIGUSR1
+    #[arg(long, conflicts_with = "overwrite")]
+    follow: bool,
     /// Write into a destination that already holds keys, replacing those of the same name
     #[arg(long)]
     overwrite: bool,
@@ -49,14 +54,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let cut_over = args.follow.then(CutOver::listen).transpose()?;
     let password = args.to_password_file.as_deref().map(read_password).transpose()?;
     let (name, own) = (args.to_tls_name.as_deref(), args.to_tls_cert.zip(args.to_tls_key));
     let trust = args.to_tls_ca.map(|path| Trust::presenting(&path, name, own)).transpose()?;
     let seed = Endpoint { address: args.to, user: args.to_user, password, trust };
     let mut source = Cluster::open(args.options.endpoint()?)?;
 
-    let advice = "pass --overwrite to replace those of the same name";
-    let existing = if args.overwrite { Existing::Replaced } else { Existing::Unexpected };
+    let (existing, advice) = match (args.overwrite, args.follow) {
+        (true, _) => (Existing::Replaced, ""),
+        // A key that is there already could be one that the cluster has since deleted.
+        (_, true) => (Existing::Followed, "--follow needs an empty one"),
+        _ => (Existing::Unexpected, "pass --overwrite to replace those of the same name"),
+    };
     let (loader, writing) =
         (Loader::new(Pace::unseen(args.options.rate), existing), Pace::unseen(args.options.rate));
     let mut nodes = Vec::new();
@@ -75,11 +85,19 @@ pub fn run(args: Args) -> Result<()> {
     };
 
     let (pace, first_slots) = (Pace::new(args.options.rate, source.key_count()?), source.partitions()?);
-    let exporter = Exporter { source, destination, pace: &pace };
-    run_jobs(args.options.jobs, &exporter, first_slots.into_iter().map(Ok), Exporter::copy_partition)
+    let exporter = Exporter { source, destination, pace: &pace, batcher: Batcher::default() };
+    let exporters = &mut vec![exporter; args.options.jobs.into()];
+    let Some(cut_over) = cut_over else {
+        run_jobs_on(exporters, first_slots.into_iter().map(Ok), Exporter::copy_partition)
+            .and_then(|()| nodes.iter_mut().try_for_each(Node::confirm))
+            .context("the export is incomplete, and must be run again with --overwrite")?;
+        pace.finish("Exported");
+        return Ok(());
+    };
+    Standby::run(exporters, &mut nodes, cut_over)
         .and_then(|()| nodes.iter_mut().try_for_each(Node::confirm))
-        .context("the export is incomplete, and must be run again with --overwrite")?;
-    pace.finish("Exported");
+        .context("the destination is not a whole copy, and must be emptied for another export")?;
+    eprintln!("The destination is a whole copy of the cluster. Point the applications at it.");
     Ok(())
 }
 

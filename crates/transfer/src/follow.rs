@@ -25,8 +25,8 @@ use crate::workers::run_jobs_on;
 /// Bounds what the checks after each round cost the source.
 const SHORTEST_ROUND: Duration = Duration::from_millis(100);
 /// How long the source must take no write before a cut-over ends.
-const STILLNESS: Duration = Duration::from_secs(1);
-const REPORT_PAUSE: Duration = Duration::from_secs(2);
+pub(crate) const STILLNESS: Duration = Duration::from_secs(1);
+pub(crate) const REPORT_PAUSE: Duration = Duration::from_secs(2);
 
 /// The operator's request to cut over, which is `SIGUSR1`.
 pub(crate) struct CutOver(Arc<AtomicBool>);
@@ -38,7 +38,7 @@ impl CutOver {
         Ok(CutOver(asked))
     }
 
-    fn is_asked(&self) -> bool {
+    pub fn is_asked(&self) -> bool {
         self.0.load(Relaxed)
     }
 }
@@ -169,6 +169,6 @@ impl Follower<'_> {
     }
 }
 
-fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
     shared.lock().expect("no worker panics")
 }

@@ -45,6 +45,10 @@ impl Foreign {
         self.pipes.values_mut().try_for_each(Pipe::settle)
     }
 
+    pub fn keep_alive(&mut self) -> Result<()> {
+        self.pipes.values_mut().try_for_each(|pipe| pipe.connection.call(&["PING"]).map(drop))
+    }
+
     fn pipe_for(&mut self, key: &[u8]) -> Result<&mut Pipe> {
         let address = self.slots.as_ref().map_or(&self.seed.address[..], |slots| slots.owner(key_slot(key)));
         if !self.pipes.contains_key(address) {

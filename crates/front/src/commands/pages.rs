@@ -154,6 +154,12 @@ pub fn snapshot(front: &Rc<Front>, connection: &Rc<Connection>, request: &Reques
     admit(front, connection, request, snapshot());
 }
 
+/// `TENURE.FEED slot id position`: the next page of the feed of the slot's partition.
+pub fn feed(front: &Rc<Front>, connection: &Rc<Connection>, request: &Request) {
+    let feed = || Ok(Listing::Feed { id: number(request, 2)?, from: number(request, 3)? });
+    admit(front, connection, request, feed());
+}
+
 /// Routes the listing as a key of the slot in argument 1 would be.
 fn admit(front: &Rc<Front>, connection: &Rc<Connection>, request: &Request, listing: Result<Listing, Bytes>) {
     match parse_slot(request.argument(1)).ok_or(NOT_AN_INTEGER).and_then(|slot| Ok((slot, listing?))) {

@@ -1,9 +1,17 @@
 //! Exports into `valkey-server`, and into another cluster.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::thread;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use tenure_conformance::{Server, Valkey, assert_same_keys};
 use tenure_fleet::NodeId;
 use tenure_resp::Value;
 
+use crate::follow::Follower;
 use crate::paging::{insist, many};
 use crate::{Cluster, assert_ends};
 
@@ -45,8 +53,15 @@ fn fill(server: &mut impl Server) -> Vec<String> {
     for command in commands {
         assert!(!matches!(insist(server, &command), Value::Error(_)), "{command:.60}");
     }
+    keys_of(server)
+}
+
+fn keys_of(server: &mut impl Server) -> Vec<String> {
     let keys = insist(server, "KEYS *");
-    keys.as_array().unwrap().iter().map(|key| key.as_text().unwrap().to_owned()).collect()
+    let mut keys =
+        Vec::from_iter(keys.as_array().unwrap().iter().map(|key| key.as_text().unwrap().to_owned()));
+    keys.sort();
+    keys
 }
 
 #[test]
@@ -71,4 +86,73 @@ fn every_type_is_exported_to_another_cluster_and_from_there_to_valkey() {
 
     theirs.say("CONFIG SET maxmemory 1");
     assert_ends(&second.run(&["export", "--to", &address, "--overwrite"]), 1, "OOM");
+}
+
+/// Most keys are written once, so a change that was missed stays so.
+fn change_at_random(server: &mut impl Server, random: &mut SmallRng, number: u32) {
+    let earlier = random.random_range(0..=number);
+    let command = match random.random_range(0..100) {
+        0 => format!("ZADD zset:large {number} {earlier}"),
+        1..10 => format!("RPUSH list:{} {number}", earlier % 20),
+        10..20 => format!("DEL {earlier}"),
+        20..25 => format!("PEXPIRE {earlier} 1"),
+        25..30 => format!("PEXPIREAT {earlier} {FAR_MS}"),
+        _ => format!("SET {number} {earlier}"),
+    };
+    insist(server, &command);
+}
+
+#[test]
+fn a_cluster_and_valkey_both_follow_through_a_join_a_kill_and_a_leave() {
+    let (mut source, standby, valkey) = (Cluster::start(16), Cluster::start(4), Valkey::start(&[]));
+    let mut writer = source.connect();
+    fill(&mut writer);
+    let written = &AtomicU32::new(0);
+    let followers = thread::scope(|scope| {
+        let (_running, ended) = channel::<()>();
+        let writing = scope.spawn(move || {
+            let mut random = SmallRng::seed_from_u64(1);
+            while ended.recv_timeout(Duration::from_micros(300)) == Err(RecvTimeoutError::Timeout) {
+                change_at_random(&mut writer, &mut random, written.fetch_add(1, Relaxed));
+            }
+        });
+        let await_writes = || {
+            let enough = written.load(Relaxed) + 500;
+            while written.load(Relaxed) < enough && !writing.is_finished() {
+                thread::sleep(Duration::from_millis(10));
+            }
+        };
+        let mut followers =
+            [valkey.address(), standby.fleet.address(NodeId::Compute(0)).unwrap()].map(|address| {
+                Follower::spawn(&mut source.command(&["export", "--follow", "--to", &address.to_string()]))
+            });
+        followers.iter_mut().for_each(|follower| follower.says("Following"));
+        source.fleet.add_compute().unwrap();
+        await_writes();
+        source.fleet.kill(NodeId::Compute(0)).unwrap();
+        await_writes();
+        source.fleet.terminate(NodeId::Compute(1)).unwrap();
+        await_writes();
+        followers.iter_mut().for_each(|follower| follower.says("s behind"));
+        followers
+    });
+    followers.iter().for_each(Follower::cut_over);
+    followers.into_iter().for_each(|follower| follower.ends(0, "is a whole copy"));
+    let keys = keys_of(&mut source.connect());
+    for mut copy in [valkey.connect(), standby.connect()] {
+        assert!(keys_of(&mut copy) == keys);
+        assert_same_keys(&keys, &mut source.connect(), &mut copy);
+    }
+}
+
+#[test]
+fn an_export_that_has_missed_changes_says_so() {
+    let (source, valkey) = (Cluster::start(4), Valkey::start(&[]));
+    let mut follower =
+        Follower::spawn(&mut source.command(&["export", "--follow", "--to", &valkey.address().to_string()]));
+    follower.says("Following");
+    // One batch, whose keys are more than a feed keeps.
+    let keys = many("MSET", 0..2200, |number| format!("{{tag}}{number:x>4000} value"));
+    assert_eq!(insist(&mut source.connect(), &keys).as_text(), Some("OK"));
+    follower.ends(1, "no longer known");
 }

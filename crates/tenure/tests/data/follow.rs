@@ -17,41 +17,45 @@ use crate::{Cluster, assert_ends};
 
 const KEYS: u32 = 1500;
 
-/// A running `import --follow`, killed when dropped.
-struct Import {
+/// A running `import --follow` or `export --follow`, killed when dropped.
+pub struct Follower {
     process: Child,
     said: Lines<BufReader<ChildStderr>>,
 }
 
-impl Import {
-    fn start(cluster: &Cluster, source: &Valkey, flags: &[&str]) -> Import {
+impl Follower {
+    fn start(cluster: &Cluster, source: &Valkey, flags: &[&str]) -> Follower {
         let mut command = cluster.command(&["import", "--follow", "--from", &source.address().to_string()]);
-        let mut process = command.args(flags).stderr(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
-        Import { said: BufReader::new(process.stderr.take().unwrap()).lines(), process }
+        Follower::spawn(command.args(flags))
+    }
+
+    pub fn spawn(command: &mut Command) -> Follower {
+        let mut process = command.stderr(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+        Follower { said: BufReader::new(process.stderr.take().unwrap()).lines(), process }
     }
 
     /// It reports every few seconds, so a count of lines bounds the wait.
     #[track_caller]
-    fn says(&mut self, words: &str) {
+    pub fn says(&mut self, words: &str) {
         let mut lines = Vec::new();
         let mut said =
             self.said.by_ref().take(40).map(Result::unwrap).inspect(|line| lines.push(line.clone()));
         assert!(said.any(|line| line.contains(words)), "no {words:?} in {lines:#?}");
     }
 
-    fn cut_over(&self) {
+    pub fn cut_over(&self) {
         let kill = format!("kill -USR1 {}", self.process.id());
         assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
     }
 
     #[track_caller]
-    fn ends(mut self, code: i32, words: &str) {
+    pub fn ends(mut self, code: i32, words: &str) {
         self.says(words);
         assert_eq!(self.process.wait().unwrap().code(), Some(code));
     }
 }
 
-impl Drop for Import {
+impl Drop for Follower {
     fn drop(&mut self) {
         let _ = self.process.kill();
         let _ = self.process.wait();
@@ -105,7 +109,7 @@ fn follow_under_writes(nodes: &[Valkey]) {
     let import = thread::scope(|scope| {
         let _stop = Stop(&stop);
         scope.spawn(|| write_at_random(nodes, &stop));
-        let mut import = Import::start(&cluster, &nodes[0], &["--rate", "4MiB"]);
+        let mut import = Follower::start(&cluster, &nodes[0], &["--rate", "4MiB"]);
         import.says("Following");
         cluster.fleet.kill(NodeId::Compute(1)).unwrap();
         // Too early: it must wait for the writer.
@@ -146,7 +150,7 @@ fn whatever_could_hide_a_change_ends_a_follow() {
         (&format!("REPLICAOF 127.0.0.1 {}", nobody.address.port()), "replica"),
     ] {
         let valkey = Valkey::start(&[]);
-        let mut import = Import::start(&cluster, &valkey, &[]);
+        let mut import = Follower::start(&cluster, &valkey, &[]);
         import.says("Following");
         valkey.connect().say(command);
         import.cut_over();
@@ -159,7 +163,7 @@ fn a_change_that_the_source_does_not_report_is_copied_at_the_cut_over() {
     let (cluster, valkey) = (Cluster::start(8), Valkey::start(&[]));
     let mut source = valkey.connect();
     source.say("SET flags a");
-    let mut import = Import::start(&cluster, &valkey, &[]);
+    let mut import = Follower::start(&cluster, &valkey, &[]);
     import.says("Following");
     source.say("BITFIELD flags OVERFLOW FAIL INCRBY u2 100 9");
     let stop = AtomicBool::new(false);
@@ -179,7 +183,7 @@ fn a_change_that_the_source_does_not_report_is_copied_at_the_cut_over() {
 #[test]
 fn a_slot_that_moves_ends_a_follow_and_stops_an_import() {
     let (cluster, nodes) = (Cluster::start(8), Valkey::start_cluster());
-    let mut import = Import::start(&cluster, &nodes[0], &[]);
+    let mut import = Follower::start(&cluster, &nodes[0], &[]);
     import.says("Following");
     let heir = nodes[1].connect().say("CLUSTER MYID").as_text().unwrap().to_owned();
     nodes[0].connect().say(&format!("CLUSTER SETSLOT 7 MIGRATING {heir}"));
@@ -187,7 +191,7 @@ fn a_slot_that_moves_ends_a_follow_and_stops_an_import() {
     assert_ends(&cluster.run(&["import", "--from", &nodes[1].address().to_string()]), 1, "moving slots");
 
     nodes[0].connect().say("CLUSTER SETSLOT 7 STABLE");
-    let mut import = Import::start(&cluster, &nodes[0], &[]);
+    let mut import = Follower::start(&cluster, &nodes[0], &[]);
     import.says("Following");
     nodes[0].connect().say(&format!("CLUSTER SETSLOT 7 NODE {heir}"));
     import.ends(1, "slots have moved");
@@ -202,7 +206,7 @@ fn a_cut_over_takes_what_consumer_groups_did_unreported() {
     {
         source.say(command);
     }
-    let mut import = Import::start(&cluster, &valkey, &[]);
+    let mut import = Follower::start(&cluster, &valkey, &[]);
     import.says("Following");
     for command in
         ["XREADGROUP GROUP riders ana STREAMS events >", "XACK events riders 1", "ZADD pings 2 ana 3 bo"]
@@ -224,7 +228,7 @@ fn a_cut_over_counts_the_keys_that_cannot_be_taken_by_then() {
     for command in ["SETRANGE mended 10000000 x", "SET retyped text", "SET grown text"] {
         source.say(command);
     }
-    let mut import = Import::start(&cluster, &valkey, &[]);
+    let mut import = Follower::start(&cluster, &valkey, &[]);
     import.says("Following");
     for command in [
         "SET mended text",
@@ -242,7 +246,7 @@ fn a_cut_over_counts_the_keys_that_cannot_be_taken_by_then() {
     let mut copy = cluster.connect();
     assert_eq!(copy.say("GET mended"), Value::Bulk("text".into()));
     assert_eq!([copy.say("GET retyped"), copy.say("GET grown")], [Value::Null, Value::Null]);
-    Import::start(&cluster, &valkey, &[]).ends(1, "needs an empty one");
+    Follower::start(&cluster, &valkey, &[]).ends(1, "needs an empty one");
 }
 
 #[test]
