@@ -1,11 +1,11 @@
-//! Commands on a range of members. However it is given, it is first turned into ranks.
+//! Commands on a range of members. However it is given, it is first turned into ranks, unless it is only read, and by score.
 
 use std::ops::Range;
 
 use tenure_collections::{Direction, KeyBuffer};
 use tenure_resp::{Reply, Request};
 
-use super::{SortedSet, direction, reply_members};
+use super::{ORDER, SortedSet, direction, encode_score, reply_members, scored};
 use crate::failure::{Failure, Outcome};
 use crate::keyed::arguments::{Arguments, part_of, ranks_between};
 use crate::keyed::integer;
@@ -15,6 +15,9 @@ use crate::{Scope, double};
 pub(crate) const BY_RANK: u8 = 0;
 pub(crate) const BY_SCORE: u8 = 1;
 pub(crate) const BY_NAME: u8 = 2;
+
+/// It is quicker to pass this many members than to find ranks.
+const MOST_PASSED: i64 = 128;
 
 enum Span {
     Ranks(i64, i64),
@@ -152,6 +155,21 @@ impl Query {
 
     fn reply(&self, keys: &Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
         let set = SortedSet::open(keys, 0)?;
+        if let (&Span::Scores([Some(low), high]), (passed @ 0..=MOST_PASSED, count)) =
+            (&self.span, self.limit)
+        {
+            let (low, high) = (encode_score(low), high.map(encode_score));
+            let cursor = set.0.range(ORDER, &low, high.as_ref().map(|high| &high[..]), self.direction)?;
+            let keys = cursor.limit((count as u64).saturating_add(passed as u64)).keys();
+            let members = keys.map(scored).collect::<Outcome<Vec<_>>>()?;
+            let members = members.get(passed as usize..).unwrap_or_default();
+            return reply_members(
+                members.len() as u64,
+                members.iter().copied().map(Ok),
+                self.with_scores,
+                reply,
+            );
+        }
         let ranks = self.ranks(&set)?;
         reply_members(ranks.end - ranks.start, set.ranks(ranks, self.direction)?, self.with_scores, reply)
     }
