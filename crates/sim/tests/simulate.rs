@@ -64,6 +64,8 @@ const SABOTAGES: &[&str] = &[
     "S19.graves",
     "S19.mark",
     "S19.pending",
+    "S40.gap",
+    "S40.heir",
     "T10",
     "T11",
     "C1.one",

@@ -315,6 +315,7 @@ impl Recipe {
             "S23" | "S25" => Recipe::Drill(Drill::BehindAGateway),
             "S21" | "S21.refused" => Recipe::Drill(Drill::LostAnswers),
             _ if rule.starts_with("S19") => Recipe::Drill(Drill::Pages),
+            "S40.gap" | "S40.heir" => Recipe::Drill(Drill::Feed),
             "T10" => Recipe::Drill(Drill::ScatteredShrinking),
             "T11" => Recipe::Drill(Drill::Pages),
             "S11.field" => Recipe::Drill(Drill::ExpiredField),

@@ -83,7 +83,8 @@ impl Script<'_> {
 
     /// False if it is told of a gap.
     async fn catch_up(&mut self) -> Result<bool, String> {
-        let (due, deadline) = (self.acknowledged.borrow().clone(), self.cluster.world.now() + SERVICE_DEADLINE);
+        let (due, deadline) =
+            (self.acknowledged.borrow().clone(), self.cluster.world.now() + SERVICE_DEADLINE);
         loop {
             let (id, from) = self.place;
             match self.owner.order(async move |store| store.read_feed(0, id, from).await).await? {

@@ -3,6 +3,7 @@
 
 mod actor;
 mod clocks;
+mod feeds;
 mod forwarding;
 mod gateway;
 mod hidden;
@@ -174,6 +175,8 @@ pub enum Drill {
     SlowNodes,
     /// A drill: all clocks go back after a field of a hash was seen to have expired
     ExpiredField,
+    /// A drill: a feed of changed keys is followed through crashes and moves, and then too late
+    Feed,
 }
 
 impl Drill {
@@ -190,7 +193,7 @@ impl Drill {
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
             NewerSeats => None,
-            ExpiredField => None,
+            ScatteredShrinking | ExpiredField | Feed => None,
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove => Some(2),
             SlowNodes | LaggingCheck | StoppedInADrain | OldDiskThenLoss => Some(2),
             LargeIndex | SharedNames | Repeats | Pages | Merges => None,
@@ -228,6 +231,7 @@ impl Drill {
             Drill::CutFrees => (stranding::SEGMENTS, 1),
             Drill::SweptCheckpoint | Drill::MissedByOne | Drill::StoppedInADrain => (SEGMENTS, 2),
             Drill::LargeIndex => (reserves::LARGE_INDEX_SEGMENTS, 4),
+            Drill::Feed => (4 * SEGMENTS, 1),
             Drill::ScatteredShrinking => (reserves::SCATTERED_SEGMENTS, 1),
             Drill::ManySmallDeletes => (reserves::MANY_PARTITIONS_SEGMENTS, reserves::MANY_PARTITIONS),
             _ => (SEGMENTS, 1),
@@ -309,6 +313,7 @@ impl Drill {
             Drill::WrongClock => clocks::outvote_a_wrong_clock(cluster).await,
             Drill::FewClocks => clocks::keep_keys_in_doubt(cluster).await,
             Drill::StoppedClock => clocks::set_deadlines_after_a_pause(cluster).await,
+            Drill::Feed => feeds::follow_a_feed(cluster).await,
             Drill::ExpiredField => clocks::keep_fields_expired(cluster).await,
             Drill::SlowNodes => cluster.avoids_slow_nodes().await,
             Drill::TwoLosses => losses::two_losses(cluster).await,
