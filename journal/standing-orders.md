@@ -27,7 +27,17 @@ So inside the change's turn it also requires that no owner's root shows a finish
 
 The room that is checked is that of the members which answer, so a zone's outage is judged whole and not a node at a time.
 
-**Not built.** A node that returns after its declaration is not wiped and added again by itself. Its disk is what `accept-loss` takes back if a second is lost, and each return would use up a member's number.
+## A node that returns
+
+Its disk is what `accept-loss` takes back if a second is lost, so it is kept until the pool is whole (C24).
+
+| Who wipes it | Verdict |
+|---|---|
+| The planner, with writes of zeros | A rival's late write would land after it had rejoined, and the disk would keep its identity. |
+| The node, once it has read the pool's directory itself | Every memory node would watch the pool for ever, and judge wholeness alone. |
+| The node, when one CAS has put a mark with its identity at its start | Chosen. A late CAS finds another disk. |
+
+If no seats were dealt meanwhile, and undoing its departure moves one seat of a partition at most, it gets its own number and seats again. A new number would shift the ring, and far more would be copied.
 
 ## Exposure
 

@@ -1,4 +1,4 @@
-Status: open. The limit is now stated, warned of, and has a way round.
+Status: fixed for pools of two copies. With one, no member ever leaves.
 
 # B72: the limit of 256 members counts every node ever added
 
@@ -22,7 +22,12 @@ Heirs and tools look for a root where the directory wants its seats, so those mu
 | Reuse only a number that moves no seat | There was none, in the pools that need it. |
 | Keep the departure, and give the new node no seats | As machines are replaced, no member could hold a seat. |
 | Store each partition's seats, and forget the history | It would work, but is a new format and a migration. |
+| Derive seats from the present members alone, by consistent hashing | Every old pool's seats would move at once, and workers would talk to more nodes. |
+| **Walk to a fresh ring, one seat at a time, and forget what came before** | Chosen (C23). |
 
-**What changed.** `status` warns when an eighth of the numbers are left. It, the refusal and the manual name the two ways of replacing a machine that use no number, and a new pool as the way to grow.
+**Fix.** A *deal* is a change of members like any other, and moves one seat of each partition towards a ring of the present members. Three in a row reach it from anywhere, so the replay can start there, and earlier entries are free.
+The same three deals give an added node its seats.
 
-**Tests.** `a_pool_that_runs_out_of_numbers_says_so_beforehand_and_says_what_to_do`, and `tests/known-bugs/run BINARY B72`, which is expected to fail.
+**Wrong first design.** Blending the old placement with the new, by one, two and three seats. A departure in the middle changes both, and can then move two seats of a partition. Replaying deals and departures in order cannot.
+
+**Tests.** `no_change_moves_two_seats_of_a_partition_and_a_few_numbers_serve_for_ever` makes 3,000 random changes. `numbers_are_used_again_once_their_members_have_left` does it with real processes, and the drill `returning-members` kills owners meanwhile.

@@ -30,6 +30,9 @@ pub enum Error {
     /// S1: after a failed write or sync nobody knows what the disk holds, so the node answers nothing more.
     #[error("the disk failed: {0}")]
     Disk(io::Error),
+    /// The caller is to start the node again, on an empty disk.
+    #[error("the pool has dismissed this disk")]
+    Dismissed,
     #[error("cannot wait for events: {0}")]
     Events(io::Error),
 }

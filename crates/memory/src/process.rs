@@ -69,7 +69,7 @@ pub fn run(config: Config) -> Result<(), Error> {
     Err(error)
 }
 
-/// As [`run`], on the caller's runtime.
+/// As [`run`], on the caller's runtime. After [`Error::Dismissed`] the directory has no disk.
 pub async fn start(config: Config) -> Result<Infallible, Error> {
     config.check()?;
     let bind =
@@ -83,7 +83,7 @@ pub async fn start(config: Config) -> Result<Infallible, Error> {
     }
     tracing::info!(listen = ?config.listen, dir = ?config.dir, size = config.size, "memory node starting");
     let Config { size, delay, bandwidth_bits, secrets, .. } = config;
-    serve_monitored(
+    let Err(error) = serve_monitored(
         listener,
         monitor,
         config.standing,
@@ -97,5 +97,15 @@ pub async fn start(config: Config) -> Result<Infallible, Error> {
             populating_threads: POPULATING_THREADS,
         },
     )
-    .await
+    .await;
+    if let Error::Dismissed = error {
+        // One step, so a crash leaves the old disk or none. The next start discards a draft.
+        let path = config.dir.join("disk");
+        std::fs::rename(&path, config.dir.join("disk.new")).map_err(|cause| Error::File {
+            action: "erase",
+            path,
+            cause,
+        })?;
+    }
+    Err(error)
 }

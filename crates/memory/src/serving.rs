@@ -33,6 +33,7 @@ const MOST_UNPROVEN: usize = 16_384;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 /// After a failed `accept`, which mostly means that the process is out of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+const DISMISSAL_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
@@ -92,8 +93,8 @@ pub async fn serve_monitored(
     subject.1.recovered.get_or_init(|| ());
     node.storage.image().populate_in_background(node.options.populating_threads);
     let network = pin!(futures_util::future::join(node.accept_forever(&listener), node.beat_forever()));
-    match select(pin!(node.storage.run(&disk)), network).await {
-        Either::Left((failure, _)) => failure,
+    match select(select(pin!(node.storage.run(&disk)), pin!(node.dismissed())), network).await {
+        Either::Left((failure, _)) => failure.factor_first().0,
         Either::Right(((never, _), _)) => Ok(never),
     }
 }
@@ -159,6 +160,15 @@ impl Node {
             tenure_host::sleep(HEARTBEAT_INTERVAL).await;
             self.connections.borrow().values().for_each(|replies| replies.beat(self.storage.synced_count()));
         }
+    }
+
+    async fn dismissed(&self) -> Result<Infallible, Error> {
+        let mark = self.storage.greeting().dismissal();
+        let is_marked = |start| self.storage.is_loaded(&start) && self.storage.image().read(&start) == mark;
+        while !self.storage.range(0, mark.len() as u32).is_some_and(is_marked) {
+            tenure_host::sleep(DISMISSAL_INTERVAL).await;
+        }
+        Err(Error::Dismissed)
     }
 
     /// At most once a second, so that a stranger cannot fill the log.

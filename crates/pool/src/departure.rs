@@ -11,8 +11,8 @@ use crate::loss::excusing;
 use crate::member::Member;
 use crate::membership::{PATIENCE, announce, copy_directory, decide_and_publish, publish_all, revised};
 use crate::order::{Change, decide};
-use crate::placement::Placement;
-use crate::records::{Departure, Entry, Stage};
+use crate::placement::{History, Placement};
+use crate::records::{Arrival, Departure, Entry, Stage};
 use crate::{AdminError, MemberId, Pool, Refusal};
 
 /// Declares the member's disk lost, unless `check` objects. Returns true if an empty one has taken its place, which is
@@ -21,6 +21,28 @@ pub async fn declare_lost<Failure: From<AdminError>, Cause: Display>(
     pool: &Pool,
     id: MemberId,
     address: Option<&str>,
+    check: impl AsyncFn() -> Result<(), Failure>,
+    format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Cause>,
+) -> Result<bool, Failure> {
+    give_up(pool, id, address, false, check, format_member).await
+}
+
+/// C24: the same under the standing order, so that the member is taken in again if it comes back.
+pub async fn declare_absent<Failure: From<AdminError>, Cause: Display>(
+    pool: &Pool,
+    id: MemberId,
+    address: Option<&str>,
+    check: impl AsyncFn() -> Result<(), Failure>,
+    format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Cause>,
+) -> Result<bool, Failure> {
+    give_up(pool, id, address, true, check, format_member).await
+}
+
+async fn give_up<Failure: From<AdminError>, Cause: Display>(
+    pool: &Pool,
+    id: MemberId,
+    address: Option<&str>,
+    is_unattended: bool,
     check: impl AsyncFn() -> Result<(), Failure>,
     format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Cause>,
 ) -> Result<bool, Failure> {
@@ -47,7 +69,11 @@ pub async fn declare_lost<Failure: From<AdminError>, Cause: Display>(
                 let (incarnation, identity) = (entry.incarnation + 1, disk.identity());
                 Ok(Some((id, Entry { incarnation, disk: identity, ..revised(entry, &disk) })))
             }
-            None => check().await.map(|()| departure(pool, id, Stage::Lost)),
+            None => {
+                check().await?;
+                let may_return = is_unattended && entry.stage == Stage::Active;
+                Ok(departure(pool, id, Stage::Lost).map(|(id, entry)| (id, Entry { may_return, ..entry })))
+            }
         }
     };
     let decided: Result<_, Failure> = decide(pool, Some(id), propose).await;
@@ -97,7 +123,7 @@ async fn find_successor(
 }
 
 /// Fills in whatever is blank, and overwrites nothing.
-async fn format_as<Cause: Display>(
+pub(crate) async fn format_as<Cause: Display>(
     pool: &Pool,
     id: MemberId,
     mut disk: Disk,
@@ -176,10 +202,10 @@ pub async fn cancel_leaving(
         let (returns, revision) = (entry.returns + 1, entry.revision + 1);
         let entry = Entry { returns, revision, stage: Stage::Active, departure: None, ..entry };
         directory.insert(id, entry.clone());
-        let mut seats = Placement::new(pool.layout(), &directory).seats.into_iter().zip(0..);
-        let is_near =
-            seats.all(|(seats, at)| seats.iter().filter(|seat| pool.seats(at).contains(seat)).count() >= 2);
-        if is_latest || is_near && are_seats_placed().await {
+        let is_near = Placement::new(pool.layout(), &directory).is_one_move_from(&pool.placement());
+        // One that `accept-loss` took back would otherwise stand in rings that were dealt without it.
+        let is_remembered = History(&directory).deals() == entry.deals;
+        if is_remembered && (is_latest || is_near && are_seats_placed().await) {
             return Ok(Some((id, entry)));
         }
         Err(AdminError::Invalid(format!(
@@ -194,10 +220,23 @@ pub async fn cancel_leaving(
 fn departure(pool: &Pool, id: MemberId, stage: Stage) -> Option<Change> {
     let entries = pool.directory();
     let entry = entries.get(&id).filter(|entry| entry.stage < stage)?.clone();
-    let order = entries.values().filter_map(|entry| Some(entry.departure?.order)).max().unwrap_or(0) + 1;
-    let members = entries.values().take_while(|entry| entry.stage != Stage::Joining).count() as u16;
-    let departure = entry.departure.or(Some(Departure { order, members }));
-    Some((id, Entry { revision: entry.revision + 1, stage, departure, ..entry }))
+    let (order, deals) = (History(&entries).departures() + 1, History(&entries).deals());
+    let changed = Entry { revision: entry.revision + 1, stage, ..entry.clone() };
+    if entry.departure.is_some() {
+        return Some((id, changed));
+    }
+    // One that never became active is in no ring, and stands in for nobody.
+    let arrival =
+        if entry.stage == Stage::Joining { Arrival { departures: order, deals } } else { entry.arrival };
+    Some((
+        id,
+        Entry {
+            departure: Some(Departure { order, members: entries.len() as u16 }),
+            arrival,
+            deals,
+            ..changed
+        },
+    ))
 }
 
 /// Brings every copy of the directory that is in reach up to date, as for a member that was away or has become a keeper.

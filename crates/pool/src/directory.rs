@@ -9,6 +9,7 @@ use tenure_host::{sleep, timeout};
 use tenure_verbs::{Link, LinkLost};
 
 use crate::member::Member;
+use crate::placement::History;
 use crate::pool::WeakPool;
 use crate::records::{ENTRY_BYTES, Entry, Stage};
 use crate::{MemberId, Pool};
@@ -83,9 +84,22 @@ impl Pool {
         join(timeout(LOOK_UP_PATIENCE, join_all(keepers.iter().map(ask))), sleep(LEAST_LOOK_UP)).await;
     }
 
-    /// The lowest id that no known member has.
-    pub(crate) fn vacant_id(&self) -> MemberId {
+    /// The lowest that no known member has had.
+    pub(crate) fn unused_id(&self) -> MemberId {
         (0..).map(MemberId).find(|&id| self.member(id).is_err()).expect("a pool has few members")
+    }
+
+    /// That, or at the limit one whose member is [forgotten](History::forgotten).
+    pub(crate) fn vacant_id(&self) -> Option<MemberId> {
+        let unused = Some(self.unused_id()).filter(|id| u32::from(id.0) < self.layout().member_limit);
+        let directory = self.directory();
+        let by_loss = |id: &MemberId| (directory[id].may_return, directory[id].departure);
+        unused.or_else(|| History(&directory).forgotten().into_iter().min_by_key(by_loss))
+    }
+
+    pub(crate) fn numbers_left(&self) -> u32 {
+        let directory = self.directory();
+        self.layout().member_limit - (directory.len() - History(&directory).forgotten().len()) as u32
     }
 
     /// The members that may have moved or finished joining. A keeper that was away may have missed the notice.

@@ -11,7 +11,7 @@ use tenure_verbs::{ConnectError, Link, Secrets};
 
 use crate::layout::Words;
 use crate::records::{
-    ADDRESS_LIMIT, ENTRY_BYTES, Entry, Origin, SUPERBLOCK_BYTES, Stage, Superblock, domain_of,
+    ADDRESS_LIMIT, Arrival, ENTRY_BYTES, Entry, Origin, SUPERBLOCK_BYTES, Stage, Superblock, domain_of,
 };
 use crate::seat_table::encode_index;
 use crate::{AdminError, Layout, MemberId, Pool, Refusal, STAMP_BYTES, fresh_stamp};
@@ -82,6 +82,9 @@ impl Disk {
             address: self.address.clone(),
             domain: domain_of(zone, &self.address),
             has_plain_zone: true,
+            may_return: false,
+            deals: 0,
+            arrival: Arrival::default(),
             departure: None,
         }
     }

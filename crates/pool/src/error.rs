@@ -93,6 +93,8 @@ impl Refusal {
 /// Why `init` or a change of membership stopped. Each can be run again once the cause is gone.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AdminError {
+    #[error("{address} is already memory node {member} of this pool")]
+    IsMember { address: String, member: MemberId },
     #[error("{0}")]
     Invalid(String),
     #[error("the memory node at {address} is unreachable: {cause}")]

@@ -62,8 +62,8 @@ impl Pool {
     pub(crate) async fn exchange_directories(&self, member: MemberId, link: &Link) -> Result<(), LinkLost> {
         let (words, mut copy) = (self.layout().directory(), Vec::new());
         // Numbers are given out in order, so the entries end at the first that neither has.
-        while copy.len() < (usize::from(self.vacant_id().0) + 1).min(words.count as usize) {
-            let count = (u32::from(self.vacant_id().0) + 1).min(words.count);
+        while copy.len() < (usize::from(self.unused_id().0) + 1).min(words.count as usize) {
+            let count = (u32::from(self.unused_id().0) + 1).min(words.count);
             let records = link.read(words.address, count * ENTRY_BYTES).await?;
             copy = Vec::from_iter(records.chunks(ENTRY_BYTES as usize).map(Entry::decode));
             for (id, entry) in (0..).map(MemberId).zip(&copy) {

@@ -6,6 +6,7 @@
 
 mod admission;
 mod alias;
+mod dealing;
 mod departure;
 mod directory;
 mod disk;
@@ -32,6 +33,7 @@ mod placement;
 mod pool;
 mod ranking;
 mod records;
+mod rejoining;
 mod seat_table;
 mod slowest;
 mod spelling;
@@ -39,8 +41,10 @@ mod swap;
 mod waits;
 mod witness;
 
+pub use dealing::deal_seats;
 pub use departure::{
-    begin_leaving, cancel_leaving, declare_lost, finish_leaving, mend_records, spread_directory,
+    begin_leaving, cancel_leaving, declare_absent, declare_lost, finish_leaving, mend_records,
+    spread_directory,
 };
 pub use domains::Sharing;
 pub use error::{AdminError, PoolError, Refusal};
@@ -58,11 +62,12 @@ pub use orders::Orders;
 pub use pool::{Lane, Pool};
 pub use ranking::Drawbacks;
 pub use records::{checksum, checksum_of, fresh_stamp};
+pub use rejoining::Returner;
 pub use seat_table::SEAT_BYTES;
 pub use swap::Swapped;
 pub use waits::Waits;
 
-/// Names a memory node for the life of the pool, whatever its address.
+/// Names a memory node for as long as it is in the pool, whatever its address.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct MemberId(pub u16);
 

@@ -14,13 +14,14 @@ use crate::init::prepare;
 use crate::member::Member;
 use crate::options::check_member_size;
 use crate::order::{Change, decide};
-use crate::records::{ENTRY_BYTES, Entry, Stage};
+use crate::placement::History;
+use crate::records::{Arrival, ENTRY_BYTES, Entry, Stage, domain_of};
 use crate::{AdminError, Lane, MemberId, Pool, PoolError};
 
 /// A disk may hang for good.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
-const WITHOUT_A_NUMBER: &str = "A machine can be replaced without a new number, by `tenure move-memory` or `tenure \
-                                repair --lost N --address NEW`. To grow further, restore a backup into a new pool";
+const FREEING_NUMBERS: &str = "`tenure repair` frees the numbers of those that have left, if the pool keeps two copies. \
+                               `tenure move-memory` replaces a machine without a new number";
 
 /// Adds the empty memory node at `address`. Nothing is copied: it takes new segments as they are needed.
 pub async fn add_member<Failure: Display>(
@@ -29,23 +30,32 @@ pub async fn add_member<Failure: Display>(
     zone: Option<&str>,
     format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
 ) -> Result<MemberId, AdminError> {
+    add_disk(pool, Disk::require(address, &pool.0.secrets).await?, domain_of(zone, address), format_member)
+        .await
+}
+
+pub(crate) async fn add_disk<Failure: Display>(
+    pool: &Pool,
+    mut disk: Disk,
+    domain: u32,
+    format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
+) -> Result<MemberId, AdminError> {
     let layout = *pool.layout();
-    let mut disk = Disk::require(address, &pool.0.secrets).await?;
     if !disk.is_blank() && disk.superblock().ok().is_none_or(|superblock| superblock.layout != layout) {
         return Err(disk.holds_data());
     }
     check_member_size(&layout, disk.size())?;
-    decide_and_publish(pool, None, async || propose_joining(pool, &disk, zone)).await?;
+    decide_and_publish(pool, None, async || propose_joining(pool, &disk, domain)).await?;
     let id = entered_as(pool, &disk).expect("it has just been entered");
     let member = pool.member(id)?;
-    member.address.replace(address.into());
+    member.address.replace(disk.address.as_str().into());
     disk.claim_exactly(pool, id, &[]).await?;
     disk.stamp_blank_words(&layout).await?;
     copy_directory(pool, &disk).await?;
     prepare(pool, id, &format_member).await?;
     let activate = async || match member.entry.borrow().clone() {
         entry @ Entry { stage: Stage::Joining, .. } => {
-            Ok(Some((id, Entry { stage: Stage::Active, ..revised(entry, &disk) })))
+            Ok(Some((id, arriving(pool, Entry { stage: Stage::Active, ..revised(entry, &disk) }))))
         }
         Entry { stage: Stage::Active, .. } => Ok(None),
         _ => Err(disk.holds_data()),
@@ -110,11 +120,9 @@ async fn insist_on_another_member(pool: &Pool, moved: MemberId) -> Result<(), Ad
 impl Pool {
     /// Once no more than an eighth of the numbers for members are left.
     pub fn shortage_of_numbers(&self) -> Option<String> {
-        let limit = self.layout().member_limit;
-        let left = limit - self.0.members.borrow().len() as u32;
-        (left <= limit / 8).then(|| {
-            format!("only {left} more memory nodes can ever be added, whichever leave. {WITHOUT_A_NUMBER}")
-        })
+        let left = self.numbers_left();
+        (left <= self.layout().member_limit / 8)
+            .then(|| format!("only {left} more memory nodes can be added. {FREEING_NUMBERS}"))
     }
 
     /// Of the memory node at `address`, which need not be a member.
@@ -133,34 +141,41 @@ pub(crate) fn revised(entry: Entry, disk: &Disk) -> Entry {
     Entry { revision: entry.revision + 1, address: disk.address.clone(), ..entry }
 }
 
+/// With the pool's counts, which must not fall if it replaces the entry that had the greatest.
+fn arriving(pool: &Pool, entry: Entry) -> Entry {
+    let directory = pool.directory();
+    let (deals, departures) = (History(&directory).deals(), History(&directory).departures());
+    Entry { deals, arrival: Arrival { departures, deals }, ..entry }
+}
+
 fn entered_as(pool: &Pool, disk: &Disk) -> Option<MemberId> {
     pool.directory().into_iter().rfind(|(_, entry)| entry.disk == disk.identity()).map(|(id, _)| id)
 }
 
 /// Gives the disk an id, unless an interrupted run has.
-fn propose_joining(pool: &Pool, disk: &Disk, zone: Option<&str>) -> Result<Option<Change>, AdminError> {
+fn propose_joining(pool: &Pool, disk: &Disk, domain: u32) -> Result<Option<Change>, AdminError> {
     let superblock = disk.superblock().ok();
     if let Some(id) = entered_as(pool, disk) {
         return match pool.directory()[&id].stage {
             Stage::Joining => Ok(None),
             Stage::Active if superblock.is_some_and(|superblock| !superblock.ready) => Ok(None),
             Stage::Lost => Err(disk.holds_data()),
-            _ => {
-                Err(AdminError::Invalid(format!("{} is already memory node {id} of this pool", disk.address)))
-            }
+            _ => Err(AdminError::IsMember { address: disk.address.clone(), member: id }),
         };
     }
-    let (id, limit) = (pool.vacant_id(), pool.layout().member_limit);
     if !disk.is_blank() {
-        Err(disk.holds_data())
-    } else if u32::from(id.0) >= limit {
-        Err(AdminError::Invalid(format!(
-            "this pool has used all its {limit} numbers for memory nodes, and those that have left keep theirs; nothing \
-             was changed. {WITHOUT_A_NUMBER}"
-        )))
-    } else {
-        Ok(Some((id, disk.first_entry(Stage::Joining, zone))))
+        return Err(disk.holds_data());
     }
+    let id = pool.vacant_id().ok_or_else(|| {
+        let limit = pool.layout().member_limit;
+        AdminError::Invalid(format!("this pool has used all its {limit} numbers for memory nodes; nothing was changed. {FREEING_NUMBERS}"))
+    })?;
+    let mut entry = arriving(pool, Entry { domain, ..disk.first_entry(Stage::Joining, None) });
+    // C13: the disks and seats of those who had the number stay refused.
+    if let Some(former) = pool.directory().get(&id) {
+        (entry.incarnation, entry.returns) = (former.incarnation + 1, former.returns);
+    }
+    Ok(Some((id, entry)))
 }
 
 pub(crate) async fn decide_and_publish<Failure: From<AdminError>>(

@@ -29,6 +29,7 @@ const MAJORITY_PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) struct Notice {
     stamp: U128,
     directory_change: U64,
+    /// It is odd if the pool is to be evened out too.
     repair_request: U64,
     /// Except this, which each run of `repair` raises.
     reading_request: U64,
@@ -51,10 +52,16 @@ impl Pool {
         self.0.repair_wanted_until.get().is_some_and(|until| now() < until)
     }
 
+    /// C23: whether that has come to moving segments to their partitions' seats.
+    #[inline]
+    pub fn is_evening_wanted(&self) -> bool {
+        self.0.is_evening_asked.get() && self.is_repair_wanted()
+    }
+
     /// To be called again and again, for as long as owners are to go on.
-    pub async fn ask_for_repair(&self, reading: u64) {
-        let ask = |notice: &mut Notice, number| {
-            notice.repair_request = number;
+    pub async fn ask_for_repair(&self, reading: u64, evens_out: bool) {
+        let ask = |notice: &mut Notice, number: U64| {
+            notice.repair_request = (number.get() << 1 | u64::from(evens_out)).into();
             notice.reading_request = notice.reading_request().max(reading).max(self.reading_request()).into();
         };
         join(self.post(ask), sleep(REQUEST_INTERVAL)).await;
@@ -130,6 +137,7 @@ impl Pool {
                 self.read_directory(&link).await.ok()?;
             }
             if before.is_some_and(|before| before.repair_request != notice.repair_request) {
+                self.0.is_evening_asked.set(notice.repair_request.get() % 2 == 1);
                 self.0.repair_wanted_until.set(Some(now() + REQUEST_LIFE));
                 self.0.reading_request.update(|known| known.max(notice.reading_request()));
             }

@@ -1,18 +1,17 @@
 //! Where each partition's seats belong. It follows from the directory alone, so every node computes the same.
 //!
-//! The first members stand in a ring, ordered so that neighbours are in different failure domains. Each is the
-//! first seat of one run of partitions, whose other seats follow it in the ring. Workers own runs too, so each
-//! talks to few members and its frames fill; and a member shares partitions only with those near it, so two
-//! losses at once seldom share one. When a member departs, its seats are dealt out to the others.
+//! They start from a [`ring`] of members, and go through the [`history`] of changes since.
+
+mod history;
+mod ring;
 
 use std::collections::BTreeMap;
 
+pub(crate) use self::history::History;
+use self::ring::Ring;
 use crate::domains::Domains;
-use crate::records::{Departure, Entry, Stage};
+use crate::records::Entry;
 use crate::{Layout, MemberId, Members, PartitionId, Pool};
-
-/// A departed member's run of seats is dealt out in this many pieces.
-const PIECES: u32 = 8;
 
 type Directory = BTreeMap<MemberId, Entry>;
 
@@ -21,111 +20,58 @@ pub(crate) struct Placement {
     pub seats: Vec<Members>,
     /// By partition, whether a seat is away from its place in the ring, to be on another host or in another zone.
     is_separated: Vec<bool>,
-    /// By member of the ring, its place there.
-    places: Vec<usize>,
+    ring: Ring,
+    has_been_dealt: bool,
     pub domains: Domains,
 }
 
 impl Placement {
-    /// The directory has an entry for each member of the ring.
+    /// The directory has an entry for each founder of the ring.
     pub fn new(layout: &Layout, directory: &Directory) -> Placement {
-        let mut places = vec![0; layout.ring as usize];
-        for (place, member) in ring(layout, directory).into_iter().enumerate() {
-            places[usize::from(member.0)] = place;
-        }
-        let (domains, mut seats) = (Domains::new(layout, directory), seats(layout, directory));
-        let separate = |(seats, partition)| domains.separate(seats, piece_of(layout, partition));
+        let (ring, seats) = History(directory).replay(layout);
+        Placement::separating(layout, directory, ring, seats)
+    }
+
+    /// As it would be after three more deals.
+    pub fn evened(layout: &Layout, directory: &Directory) -> Placement {
+        let ring = History(directory).ring_of(layout, History(directory).deals() + 1);
+        let seats = (0..layout.partitions).map(|partition| ring.seats(partition).clone()).collect();
+        Placement::separating(layout, directory, ring, seats)
+    }
+
+    fn separating(layout: &Layout, directory: &Directory, ring: Ring, mut seats: Vec<Members>) -> Placement {
+        let domains = Domains::new(layout, directory);
+        let separate = |(seats, partition)| domains.separate(seats, ring.piece_of(partition));
         let is_separated = seats.iter_mut().zip(0..).map(separate).collect();
-        Placement { seats, is_separated, places, domains }
+        Placement { seats, is_separated, ring, has_been_dealt: History(directory).deals() > 0, domains }
+    }
+
+    /// Whether every partition has all its seats but one in both.
+    pub fn is_one_move_from(&self, other: &Placement) -> bool {
+        let is_near = |(own, others): (&Members, &Members)| {
+            own.iter().filter(|seat| !others.contains(seat)).count() <= 1
+        };
+        self.seats.iter().zip(&other.seats).all(is_near)
     }
 
     /// Steps round the ring from the partition's three places there. Zero for its seats, and for a member that was
-    /// added, which has no place.
+    /// added since, which has no place.
     pub fn distance(&self, partition: PartitionId, member: MemberId) -> usize {
-        let (partition, length) = (usize::from(partition), self.places.len());
-        let place = self.places.get(usize::from(member.0));
-        let Some(place) = place.filter(|_| !self.seats[partition].contains(&member)) else { return 0 };
-        let middle = (self.places[partition * length / self.seats.len()] + 1) % length;
-        let steps = place.abs_diff(middle);
-        steps.min(length - steps).saturating_sub(1)
+        let is_seat = self.seats[usize::from(partition)].contains(&member);
+        if is_seat { 0 } else { self.ring.distance(partition.into(), member) }
     }
 }
 
 impl Pool {
-    /// Whether the partition's seats are kept apart by members that were added or moved. Each such change may then want
-    /// one elsewhere, so that until an owner has followed them, they can be on any member.
+    /// Whether the partition's seats can be on any member, for all that this worker knows. That is so if they are kept apart
+    /// by members that were added or moved, since each such change may want one elsewhere, and if it may have missed deals.
     pub fn has_roaming_seats(&self, partition: PartitionId) -> bool {
-        self.placement().is_separated[usize::from(partition)]
+        self.has_been_dealt() || self.placement().is_separated[usize::from(partition)]
     }
-}
 
-fn piece_of(layout: &Layout, partition: u32) -> u32 {
-    partition * layout.ring * PIECES / layout.partitions
-}
-
-/// By partition.
-fn seats(layout: &Layout, directory: &Directory) -> Vec<Members> {
-    let by_first_seat = ring_seats(layout, directory);
-    let mut departures: Vec<_> =
-        directory.iter().filter_map(|(&member, entry)| Some((entry.departure?, member))).collect();
-    departures.sort_unstable();
-    let seats_of = |partition: u32| {
-        let piece = piece_of(layout, partition);
-        let mut seats = by_first_seat[(piece / PIECES) as usize].clone();
-        for &(departure, departed) in &departures {
-            if let Some(position) = seats.iter().position(|&seat| seat == departed) {
-                seats.remove(position);
-                seats.push(substitute(directory, &seats, departure, piece).unwrap_or(departed));
-            }
-        }
-        seats
-    };
-    (0..layout.partitions).map(seats_of).collect()
-}
-
-fn ring(layout: &Layout, directory: &Directory) -> Vec<MemberId> {
-    let members = || (0..layout.ring as u16).map(MemberId);
-    let domain = |member| directory[&member].domain;
-    let mut ring: Vec<_> = members().collect();
-    ring.sort_by_cached_key(|&member| {
-        let peers = || members().filter(|&other| domain(other) == domain(member));
-        (peers().position(|peer| peer == member), peers().next())
-    });
-    ring
-}
-
-fn ring_seats(layout: &Layout, directory: &Directory) -> Vec<Members> {
-    let ring = ring(layout, directory);
-    let seats_from = |first: MemberId| {
-        let mut seats = Members::from_slice(&[first]);
-        while seats.len() < layout.seats() {
-            let onward = ring.iter().cycle().skip_while(|&&member| member != first).take(ring.len());
-            let vacant = onward.copied().filter(|member| !seats.contains(member));
-            let next = vacant.min_by_key(|&member| sharing(directory, &seats, member));
-            seats.push(next.expect("a ring has a member for each seat"));
-        }
-        seats
-    };
-    (0..layout.ring as u16).map(MemberId).map(seats_from).collect()
-}
-
-fn substitute(
-    directory: &Directory,
-    others: &[MemberId],
-    departure: Departure,
-    piece: u32,
-) -> Option<MemberId> {
-    let has_stayed = |entry: &Entry| entry.departure.is_none_or(|other| other > departure);
-    let eligible = directory.iter().filter(|(id, entry)| has_stayed(entry) && !others.contains(id));
-    let (mut candidates, later): (Vec<_>, Vec<_>) =
-        eligible.map(|(&id, _)| id).partition(|id| id.0 < departure.members);
-    if candidates.is_empty() {
-        // The seat was vacant until a member was added.
-        return later.into_iter().find(|later| directory[later].stage != Stage::Joining);
+    pub fn has_been_dealt(&self) -> bool {
+        self.placement().has_been_dealt
     }
-    let least = candidates.iter().map(|&member| sharing(directory, others, member)).min()?;
-    candidates.retain(|&member| sharing(directory, others, member) == least);
-    Some(candidates[piece as usize % candidates.len()])
 }
 
 /// How many of `seats` would fail together with `member`.
@@ -136,6 +82,11 @@ fn sharing(directory: &Directory, seats: &[MemberId], member: MemberId) -> usize
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::records::Departure;
+
+    fn seats(layout: &Layout, directory: &Directory) -> Vec<Members> {
+        History(directory).replay(layout).1
+    }
 
     fn pool(domains: &[u32]) -> (Layout, Directory) {
         let entry = |&domain: &u32| Entry { domain, ..Entry::example() };

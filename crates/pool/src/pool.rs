@@ -60,6 +60,7 @@ pub(crate) struct Shared {
     pub usual_sync: Cell<Option<Duration>>,
     pub repair_wanted_until: Cell<Option<Instant>>,
     pub reading_request: Cell<u64>,
+    pub is_evening_asked: Cell<bool>,
 }
 
 /// What background tasks hold between rounds, so that they end with the last [`Pool`].
@@ -91,6 +92,7 @@ impl Pool {
             usual_sync: Cell::default(),
             repair_wanted_until: Cell::default(),
             reading_request: Cell::default(),
+            is_evening_asked: Cell::default(),
         }))
     }
 

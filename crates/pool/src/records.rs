@@ -226,15 +226,22 @@ pub(crate) struct Entry {
     pub domain: u32,
     /// Formats before 4 hashed a zone's name as it was typed, with any spaces and capitals.
     pub has_plain_zone: bool,
+    /// C24: it was the standing order that gave it up.
+    pub may_return: bool,
+    /// C23: how often seats had been dealt when it departed. Until then, at most how often they have been.
+    pub deals: u16,
+    pub arrival: Arrival,
     /// Set when it begins to leave, or is lost and not replaced.
     pub departure: Option<Departure>,
 }
 
 impl Ord for Entry {
-    /// No change of address undoes a departure, and no cancelled drain undoes a loss.
+    /// No change of address undoes a departure or a deal, and no cancelled drain undoes a loss.
     fn cmp(&self, other: &Entry) -> Ordering {
-        let rank = |it: &Entry| (it.incarnation, it.stage == Stage::Lost, it.returns, it.stage, it.revision);
-        let rest = |it: &Entry| (it.domain, it.has_plain_zone, it.departure);
+        let rank = |it: &Entry| {
+            (it.incarnation, it.stage == Stage::Lost, it.returns, it.stage, it.deals, it.revision)
+        };
+        let rest = |it: &Entry| (it.domain, it.has_plain_zone, it.may_return, it.arrival, it.departure);
         let [own, others] = [self, other].map(|it| (rank(it), it.disk, it.size, &it.address, rest(it)));
         own.cmp(&others)
     }
@@ -253,11 +260,18 @@ pub(crate) enum Stage {
     Active,
     /// It serves what it has, and takes nothing new.
     Leaving,
-    /// C13: final.
+    /// C13: final for its disk.
     Lost,
 }
 
 const STAGES: [Stage; 4] = [Stage::Joining, Stage::Active, Stage::Leaving, Stage::Lost];
+
+/// How many of each there had been when a member became active. Zeros for one that did so in an earlier format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Arrival {
+    pub departures: u16,
+    pub deals: u16,
+}
 
 /// What decides where a member's seats go, fixed so that no later change of the directory moves them again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -280,15 +294,18 @@ struct StoredEntry {
     size: U64,
     incarnation: U32,
     revision: U32,
-    stage: U16,
+    stage: u8,
+    /// From the lowest bit: `has_plain_zone`, `may_return`.
+    flags: u8,
     address_length: U16,
     address: [u8; ADDRESS_LIMIT],
     domain: U32,
     departure_order: U16,
     departure_members: U16,
     returns: U16,
-    has_plain_zone: u8,
-    unused: [u8; 5],
+    arrival_departures: U16,
+    arrival_deals: U16,
+    deals: U16,
 }
 
 impl Entry {
@@ -300,15 +317,17 @@ impl Entry {
             size: self.size.into(),
             incarnation: self.incarnation.into(),
             revision: self.revision.into(),
-            stage: (self.stage as u16).into(),
+            stage: self.stage as u8,
+            flags: u8::from(self.has_plain_zone) | u8::from(self.may_return) << 1,
             address_length: (self.address.len() as u16).into(),
             address,
             domain: self.domain.into(),
             departure_order: self.departure.map_or(0, |departure| departure.order).into(),
             departure_members: self.departure.map_or(0, |departure| departure.members).into(),
             returns: self.returns.into(),
-            has_plain_zone: self.has_plain_zone.into(),
-            unused: FromZeros::new_zeroed(),
+            arrival_departures: self.arrival.departures.into(),
+            arrival_deals: self.arrival.deals.into(),
+            deals: self.deals.into(),
         };
         seal(&stored, ENTRY_BYTES)
     }
@@ -319,12 +338,18 @@ impl Entry {
             incarnation: stored.incarnation.get(),
             returns: stored.returns.get(),
             revision: stored.revision.get(),
-            stage: *STAGES.get(usize::from(stored.stage.get()))?,
+            stage: *STAGES.get(usize::from(stored.stage))?,
             disk: stored.disk.get(),
             size: stored.size.get(),
             address: str::from_utf8(stored.address.get(..stored.address_length.get().into())?).ok()?.into(),
             domain: stored.domain.get(),
-            has_plain_zone: stored.has_plain_zone != 0,
+            has_plain_zone: stored.flags & 1 != 0,
+            may_return: stored.flags & 2 != 0,
+            deals: stored.deals.get(),
+            arrival: Arrival {
+                departures: stored.arrival_departures.get(),
+                deals: stored.arrival_deals.get(),
+            },
             departure: (stored.departure_order != 0).then(|| Departure {
                 order: stored.departure_order.get(),
                 members: stored.departure_members.get(),
@@ -428,6 +453,9 @@ impl Entry {
             address: String::new(),
             domain: 0,
             has_plain_zone: false,
+            may_return: false,
+            deals: 0,
+            arrival: Arrival::default(),
             departure: None,
         }
     }

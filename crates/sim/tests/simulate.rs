@@ -87,6 +87,7 @@ const SABOTAGES: &[&str] = &[
     "C9",
     "C10.short",
     "C11.sent",
+    "C11.waits",
     "C12.early",
     "C12.one",
     "C12.untrusted",
@@ -119,6 +120,9 @@ const SABOTAGES: &[&str] = &[
     "C19",
     "C20.alone",
     "C20.dropped",
+    "C21.shared",
+    "C21.swept",
+    "C24",
 ];
 
 fn cores() -> usize {

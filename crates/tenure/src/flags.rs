@@ -30,9 +30,9 @@ pub fn load_secrets(file: Option<&Path>) -> Result<Secrets> {
 
 #[derive(clap::Args)]
 pub struct PoolArgs {
-    /// The memory nodes' addresses, in any order
-    #[arg(long, value_name = "ADDR,...", required = true, value_delimiter = ',', value_parser = address)]
-    pub pool: Vec<String>,
+    /// The memory nodes' addresses, in any order. HOST:7100-7107 stands for those eight ports
+    #[arg(long, value_name = "ADDR,...", required = true, value_delimiter = ',', value_parser = addresses)]
+    pub pool: Vec<Addresses>,
     /// The pool's name, which `init` gives it. Any other pool is refused
     #[arg(long, value_name = "NAME")]
     pub pool_name: Option<PoolName>,
@@ -44,7 +44,11 @@ pub struct PoolArgs {
 
 impl PoolArgs {
     pub fn with_pool<T: 'static>(self, work: impl AsyncFnOnce(Pool) -> Result<T> + 'static) -> Result<T> {
-        with_pool(self.tls()?, self.wanted(), self.pool, self.secret.load()?, work)
+        with_pool(self.tls()?, self.wanted(), self.addresses(), self.secret.load()?, work)
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        self.pool.iter().flat_map(|machine| machine.0.clone()).collect()
     }
 
     pub fn wanted(&self) -> Wanted {
@@ -75,6 +79,37 @@ pub fn with_pool<T: 'static>(
         pool.insist_on_not_superseded()?;
         outcome
     })?
+}
+
+/// Of one machine.
+#[derive(Clone)]
+pub struct Addresses(pub Vec<String>);
+
+/// `HOST:PORT`, or `HOST:FIRST-LAST`.
+pub fn addresses(text: &str) -> Result<Addresses> {
+    const MOST: u16 = 256;
+    let Some((first, last)) =
+        text.rsplit_once('-').filter(|(first, last)| first.contains(':') && !last.contains(':'))
+    else {
+        return Ok(Addresses(vec![address(text)?]));
+    };
+    let first = address(first)?;
+    let steps = last
+        .parse::<u16>()
+        .ok()
+        .zip(tenure_host::host_and_port(&first))
+        .and_then(|(last, (_, port))| last.checked_sub(port));
+    let steps = steps
+        .filter(|&steps| steps < MOST)
+        .with_context(|| format!("expected up to {MOST} ports in rising order, such as 7100-7107"))?;
+    (0..=steps).map(|step| later_port(&first, step)).collect::<Result<_>>().map(Addresses)
+}
+
+pub fn later_port(address: &str, steps: u16) -> Result<String> {
+    let (host, port) = address.rsplit_once(':').context("expected HOST:PORT")?;
+    let port =
+        port.parse::<u16>()?.checked_add(steps).with_context(|| format!("too few ports follow {address}"))?;
+    Ok(format!("{host}:{port}"))
 }
 
 pub fn address(text: &str) -> Result<String> {
@@ -137,6 +172,20 @@ mod tests {
             ["", "-1", "GiB", "4 giraffes", "99999999999999999999PiB"].iter().all(|text| size(text).is_err())
         );
         assert!(["2GB", "2", "0bit", "bit"].iter().all(|text| rate(text).is_err()));
+    }
+
+    #[test]
+    fn a_range_of_ports_stands_for_each_of_them() {
+        assert_eq!(
+            addresses("memory-1:7100-7102").unwrap().0,
+            ["memory-1:7100", "memory-1:7101", "memory-1:7102"]
+        );
+        assert_eq!(addresses("memory-1:7100").unwrap().0, ["memory-1:7100"]);
+        assert!(
+            ["a:2-1", "a:1-", "a:1-999", "a:65535-65536", "a-1", "a:1-2-3"]
+                .iter()
+                .all(|text| addresses(text).is_err())
+        );
     }
 
     #[test]

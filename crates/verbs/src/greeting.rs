@@ -29,6 +29,11 @@ impl Greeting {
     pub const MAX_STARTS: usize = 256;
     pub(crate) const MAX_BYTES: usize = FIXED_BYTES + Self::MAX_STARTS * POINT_BYTES;
 
+    /// A node whose array comes to start with these bytes erases this disk, and starts again on a new one.
+    pub fn dismissal(&self) -> Vec<u8> {
+        [*b"TENURE DISMISSED", self.disk.to_le_bytes()].concat()
+    }
+
     /// The disk's position when it greeted.
     pub fn point(&self) -> Point {
         Point { boot: self.boot, count: self.synced_count }

@@ -6,13 +6,14 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{Either, join, join_all, select};
+use futures_util::future::{Either, join_all, join3, select};
 use tenure_host::{Instant, hooks, now, sleep};
-use tenure_pool::{MemberId, Orders, Pool};
+use tenure_pool::{AdminError, MemberId, Orders, Pool, Returner};
 
 use super::departure::{answers, give_up_absent};
 use super::repair::carry_on;
 use super::{Wholeness, survey};
+use crate::format_member;
 
 const ROUND: Duration = Duration::from_secs(1);
 /// A command that runs does the asking, once it has looked at the pool.
@@ -26,7 +27,7 @@ pub async fn keep_orders(pool: &Pool) -> Infallible {
     if pool.layout().copies == 1 {
         return std::future::pending().await;
     }
-    join(finish_repairs(pool), give_up_the_absent(pool)).await.0
+    join3(finish_repairs(pool), give_up_the_absent(pool), take_back_the_returned(pool)).await.0
 }
 
 async fn next_orders(pool: &Pool) -> Orders {
@@ -96,6 +97,39 @@ impl Need {
         found.single_copy_bytes > 0
             || found.same_zone_bytes > 0 && found.is_whole() && began >= self.next_separation
     }
+}
+
+async fn take_back_the_returned(pool: &Pool) -> Infallible {
+    loop {
+        sleep(ROUND).await;
+        let found = join_all(pool.awaited().into_iter().map(|member| pool.returner(member))).await;
+        for returner in found.into_iter().flatten() {
+            let member = returner.member;
+            if let Err(error) = take_back(pool, returner).await {
+                tracing::warn!("memory node {member} is back, but has not rejoined: {error}");
+                sleep(PAUSE_AFTER_FAILURE).await;
+            }
+        }
+    }
+}
+
+/// C24: the next step, if the order still stands and the pool has done without the member.
+async fn take_back(pool: &Pool, returner: Returner) -> Result<(), AdminError> {
+    let (member, is_at_rest) = (returner.member, async || survey(pool).await.is_at_rest());
+    let is_ordered = pool.orders().await.is_some_and(|orders| orders.repair_after().is_some());
+    if !is_ordered || !is_at_rest().await && !hooks::sabotaged("C24") {
+        return Ok(());
+    }
+    if returner.has_old_disk() {
+        tracing::warn!(
+            "memory node {member} is back. All that it held has two copies elsewhere, so its disk is erased"
+        );
+        return returner.dismiss().await;
+    }
+    let number = returner.admit(pool, is_at_rest, format_member).await?;
+    hooks::probe("pool: a member that was given up rejoined");
+    tracing::info!("memory node {member} has rejoined empty, as memory node {number}");
+    pool.order_repair().await.map(drop)
 }
 
 async fn give_up_the_absent(pool: &Pool) -> Infallible {

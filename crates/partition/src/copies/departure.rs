@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tenure_host::{hooks, timeout};
+use tenure_host::{hooks, now, sleep, timeout};
 use tenure_pool::{AdminError, Lane, MemberId, PartitionId, Pool, PoolError, Sharing};
 
 use super::{RepairError, Wholeness, is_gone, survey};
@@ -20,6 +20,9 @@ const FULLEST_AFTER_DRAIN: f64 = 0.85;
 /// The manual's rule for sizing a pool.
 const FULLEST_SECOND_HOST: f64 = 0.8;
 const PARTITIONS_AT_ONCE: usize = 16;
+/// For the seats of one member that is being drained to move.
+const SEATS_PATIENCE: Duration = Duration::from_secs(30);
+const SEATS_PAUSE: Duration = Duration::from_millis(250);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Declares the member lost, for good. If an empty disk is served at `address`, or else where the member was, that
@@ -83,7 +86,7 @@ pub(super) async fn give_up_absent(pool: &Pool, member: MemberId) -> Result<(), 
         }
         refuse_other_losses(pool, member).await
     };
-    tenure_pool::declare_lost(pool, member, address.as_deref(), check, format_member).await.map(drop)
+    tenure_pool::declare_absent(pool, member, address.as_deref(), check, format_member).await.map(drop)
 }
 
 /// Has the owners move everything off a member that is up, after which [`repair`](super::repair) removes it.
@@ -96,7 +99,9 @@ pub async fn drain(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
         }
         // Heirs watch the seats that the directory wants, so those stay within one move of the real ones.
         let earlier = pool.latest_leaver().map(RepairError::EarlierDrain);
-        if let Some(refusal) = earlier.or(pool.has_cancelled_a_drain().then_some(RepairError::SeatsReturning))
+        if let Some(refusal) = earlier
+            .or((pool.has_cancelled_a_drain() || pool.has_been_dealt())
+                .then_some(RepairError::SeatsReturning))
             && survey(pool).await.misplaced > 0
         {
             return Err(refusal);
@@ -105,6 +110,30 @@ pub async fn drain(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
             .await
     };
     tenure_pool::begin_leaving(pool, member, check).await
+}
+
+/// The same for several, such as the members of one machine. Each begins once the seats of the last have moved.
+pub async fn drain_together(pool: &Pool, members: &[MemberId]) -> Result<(), RepairError> {
+    insist_on_two_copies(pool)?;
+    if members.len() > 1 {
+        let staying = Vec::from_iter(
+            pool.members().into_iter().filter(|it| !members.contains(it) && pool.is_active(*it)),
+        );
+        if staying.len() < pool.layout().seats()
+            || pool.least_sharing(staying.iter().copied()) == Some(Sharing::Host)
+        {
+            return Err(RepairError::TooFewLeft);
+        }
+        insist_on_room(pool, staying).await?;
+    }
+    for (position, &member) in members.iter().enumerate() {
+        let deadline = now() + SEATS_PATIENCE;
+        while position > 0 && now() < deadline && survey(pool).await.misplaced > 0 {
+            sleep(SEATS_PAUSE).await;
+        }
+        drain(pool, member).await?;
+    }
+    Ok(())
 }
 
 fn insist_on_two_copies(pool: &Pool) -> Result<(), RepairError> {
@@ -144,11 +173,15 @@ async fn insist_on_room(pool: &Pool, staying: impl IntoIterator<Item = MemberId>
 }
 
 /// A pool's second host gets one copy of every write from then on, so it must have room for one of everything.
-pub async fn insist_on_room_at(pool: &Pool, address: &str) -> Result<(), AdminError> {
+/// `addresses` are those of one host.
+pub async fn insist_on_room_at(pool: &Pool, addresses: &[impl AsRef<str>]) -> Result<(), AdminError> {
+    let address = addresses[0].as_ref();
     if pool.layout().copies == 1 || !pool.is_second_host(address) {
         return Ok(());
     }
-    let bytes = u64::from(pool.segment_count_at(address).await?) * u64::from(pool.layout().segment_bytes);
+    let counts =
+        try_join_all(addresses.iter().map(|address| pool.segment_count_at(address.as_ref()))).await?;
+    let bytes = counts.into_iter().map(u64::from).sum::<u64>() * u64::from(pool.layout().segment_bytes);
     let active = pool.members().into_iter().filter(|&member| pool.is_active(member));
     if bytes >= room::room_for_two_copies(pool, active) {
         return Ok(());

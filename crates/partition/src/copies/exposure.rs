@@ -2,6 +2,8 @@
 //!
 //! Seats do not say how much lies where, so this reads the indices of some partitions. Looking changes nothing.
 
+use std::collections::BTreeSet;
+
 use futures_util::{StreamExt, stream};
 use tenure_pool::{MemberId, PartitionId, Pool};
 
@@ -30,8 +32,7 @@ impl Partition {
         let is_exposed = |&segment: &Segment| {
             self.lack_of(segment) != Lack::None || segment.members().into_iter().any(is_away)
         };
-        let segments = self.segments_in_use().into_iter().filter(is_exposed).count() as u64;
-        (segments * u64::from(pool.layout().segment_bytes)).max(check.single_copy_bytes)
+        bytes_of(pool, self.segments_in_use().into_iter().filter(is_exposed)).max(check.single_copy_bytes)
     }
 
     /// As its root has it.
@@ -55,15 +56,17 @@ pub async fn exposed_bytes(pool: &Pool, found: &Wholeness, absent: &[MemberId]) 
     let count = async |id| {
         recover(&segments, id, async |recovery| {
             let log = recovery.log();
-            let mut exposed =
-                Vec::from_iter(recovery.checkpoint.segments().chain(log.chain.segments()).filter(is_exposed));
-            exposed.sort_unstable();
-            exposed.dedup();
-            Ok(exposed.len() as u64 * u64::from(pool.layout().segment_bytes))
+            Ok(bytes_of(pool, recovery.checkpoint.segments().chain(log.chain.segments()).filter(is_exposed)))
         })
         .await
     };
     estimate_sum(&partitions, count).await.max(found.single_copy_bytes)
+}
+
+/// The room that one copy of them takes. C21: many that are folded may share a binder.
+fn bytes_of(pool: &Pool, segments: impl Iterator<Item = Segment>) -> u64 {
+    let densest = |segment: Segment| segment.copies().iter().copied().max_by_key(|copy| copy.is_folded());
+    BTreeSet::from_iter(segments.filter_map(densest)).len() as u64 * u64::from(pool.layout().segment_bytes)
 }
 
 /// The bytes of live records that the pool may hold, if it is to take writes while any one zone is away. Zero if
@@ -108,7 +111,7 @@ pub async fn zone_warning(pool: &Pool, found: &Wholeness, used_bytes: u64) -> Op
 }
 
 /// Those that cannot be read are taken to be like the rest.
-async fn estimate_sum(
+pub(super) async fn estimate_sum(
     partitions: &[PartitionId],
     count: impl AsyncFn(PartitionId) -> Result<u64, Error>,
 ) -> u64 {

@@ -28,6 +28,9 @@ pub(super) struct Goal<'a> {
     with_invalid_headers: Cell<Vec<MemberId>>,
     /// The least that has shared a host or zone since all else was done, and when that was first seen.
     least_shared: Cell<Option<(u64, Instant)>>,
+    /// C23: not beside a drain, since more are likely to follow that.
+    pub evens_out: bool,
+    pub is_evening: Cell<bool>,
 }
 
 impl Goal<'_> {
@@ -39,6 +42,8 @@ impl Goal<'_> {
             request: Cell::new(number - 1),
             with_invalid_headers: Cell::default(),
             least_shared: Cell::default(),
+            evens_out: pool.leaving().is_empty(),
+            is_evening: Cell::default(),
         };
         let joins_reading = async || {
             let request = pool.last_reading_request().await;
@@ -73,7 +78,7 @@ impl Goal<'_> {
 
     /// To be called again and again, for as long as owners are to go on.
     pub async fn ask(&self) {
-        self.pool.ask_for_repair(self.request.get()).await;
+        self.pool.ask_for_repair(self.request.get(), self.is_evening.get()).await;
     }
 
     /// How whole the pool is, with the partitions that have yet to be read counted as unchecked.

@@ -7,6 +7,7 @@
 mod caretaker;
 mod check;
 mod departure;
+mod evening;
 mod exposure;
 mod goal;
 mod pace;
@@ -22,7 +23,7 @@ use tenure_pool::{MemberId, Pool};
 pub use self::caretaker::{Need, keep_orders};
 pub(crate) use self::check::Checks;
 pub use self::departure::{
-    declare_lost, drain, insist_on_room_after_moves, insist_on_room_at, replace_empty_disks,
+    declare_lost, drain, drain_together, insist_on_room_after_moves, insist_on_room_at, replace_empty_disks,
 };
 pub use self::exposure::{capacity_without_a_zone, exposed_bytes, zone_warning};
 pub(crate) use self::pace::{Pace, Service};
@@ -75,7 +76,8 @@ impl Partition {
             && (segment.copies().len() < pool.layout().copies as usize
                 || segments.bad_copies.find(self.id, segment).is_some()
                 || segment.copies().iter().any(|copy| !pool.is_active(copy.member))
-                || self.site.space.can_separate(&segment.members()))
+                || self.site.space.can_separate(&segment.members())
+                || self.site.space.evener_pair(self.id, &segment.members()).is_some())
     }
 
     /// Whether a cycle would give some segment its second copy. Every partition of every worker is asked often during a
@@ -85,6 +87,7 @@ impl Partition {
             let check = self.authority.root().check;
             check.lack != Lack::None
                 || check.colocated_segments > 0
+                || self.segments().pool.is_evening_wanted()
                 || check.members().any(|member| !self.segments().pool.is_active(member))
         };
         self.site.may_repair() && has_reason() && {

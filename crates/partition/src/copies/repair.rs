@@ -12,6 +12,7 @@ use tenure_host::{now, sleep, timeout};
 use tenure_pool::{AdminError, MemberId, PartitionId, Pool, PoolError};
 
 use super::departure::live_bytes_of_each;
+use super::evening::{await_evenness, is_uneven};
 use super::goal::Goal;
 use super::{Wholeness, survey};
 use crate::used_segments;
@@ -41,7 +42,7 @@ pub enum RepairError {
     )]
     OtherLoss { member: MemberId, partition: PartitionId, down: Option<MemberId> },
     #[error(
-        "seats are still moving back after a drain was cancelled; nothing was changed. Try again in a few seconds"
+        "seats are still moving, after a drain was cancelled or the pool was evened out; nothing was changed. Try again in a few seconds"
     )]
     SeatsReturning,
     #[error(
@@ -58,6 +59,10 @@ pub enum RepairError {
         "everything has two copies, but memory node {0} cannot leave until `tenure add-memory` has added a third"
     )]
     NoSuccessor(MemberId),
+    #[error(
+        "two copies need three memory nodes, on more than one host; nothing was changed. Run `tenure add-memory` first"
+    )]
+    TooFewLeft,
     #[error("some compute node still reaches memory node {0}")]
     InReach(MemberId),
     #[error("the memory nodes that answer are all on one host")]
@@ -91,7 +96,7 @@ fn advice_on_two_losses(member: MemberId, down: Option<MemberId>) -> String {
 pub type Progress<'a> = &'a dyn Fn(&Wholeness);
 
 /// Returns when everything has two copies, and every seat that has somewhere to be is there and trusted. Members that
-/// are leaving have been removed by then.
+/// are leaving have been removed by then. If none was, those that had far less than their share have been given it.
 pub async fn repair(pool: &Pool, progress: Progress<'_>) -> Result<Wholeness, RepairError> {
     if pool.layout().copies == 1 {
         return Err(RepairError::OneCopy);
@@ -119,8 +124,17 @@ pub(super) async fn carry_on(
 ) -> Result<Wholeness, RepairError> {
     join(tenure_pool::spread_directory(pool), pool.catch_up_members()).await;
     let goal = Goal::of_order(pool, number).await;
-    let Either::Left((outcome, _)) =
-        select(pin!(await_wholeness(pool, &goal, progress)), pin!(keep_asking(&goal))).await;
+    let work = async {
+        let wholeness = await_wholeness(pool, &goal, progress).await?;
+        if !goal.evens_out || !wholeness.is_whole() || !is_uneven(pool).await {
+            return Ok(wholeness);
+        }
+        goal.is_evening.set(true);
+        await_evenness(pool, |stray_bytes| progress(&Wholeness { stray_bytes, ..wholeness.clone() })).await;
+        goal.is_evening.set(false);
+        await_wholeness(pool, &goal, progress).await
+    };
+    let Either::Left((outcome, _)) = select(pin!(work), pin!(keep_asking(&goal))).await;
     let wholeness = outcome?;
     // If that fails, the caretaker finds it done.
     _ = pool.end_repair(Some(number)).await;
@@ -151,6 +165,9 @@ async fn await_wholeness(
         let is_seated = wholeness.misplaced == 0 && (wholeness.short_of_seats == 0 || !has_seats_to_fill);
         if wholeness.single_copy_bytes == 0 && wholeness.unchecked == 0 && is_seated {
             match leaving.first() {
+                None if wholeness.is_whole() && pool.is_deal_due(goal.evens_out) => {
+                    tenure_pool::deal_seats(pool, async || survey(pool).await.is_at_rest()).await?;
+                }
                 None if goal.is_met(&wholeness).await => return Ok(wholeness),
                 // Every partition is unchecked again, until its owner has heard that and so can write there no more.
                 Some(&member) if is_drained => tenure_pool::finish_leaving(pool, member, departures).await?,

@@ -28,6 +28,9 @@ pub struct Wholeness {
     /// Partitions with a seat that has yet to move to where the directory wants it.
     #[serde(skip)]
     pub misplaced: u32,
+    /// While a repair evens the pool out, what has yet to move.
+    #[serde(skip)]
+    pub stray_bytes: u64,
     /// Partitions with two seats on one host or in one zone, where the pool has others.
     #[serde(skip)]
     pub(super) seats_together: u32,
@@ -55,6 +58,11 @@ pub struct Wholeness {
 }
 
 impl Wholeness {
+    /// Whether it is whole, and no seat has yet to move.
+    pub(super) fn is_at_rest(&self) -> bool {
+        self.is_whole() && self.misplaced == 0
+    }
+
     /// Whether any one memory node of a two-copy pool could be stopped or lost now.
     pub fn is_whole(&self) -> bool {
         self.single_copy_bytes == 0 && self.short_of_seats == 0 && self.unchecked == 0

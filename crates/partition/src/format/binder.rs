@@ -163,7 +163,7 @@ mod tests {
     }
 
     fn stored(binder: &Binder, generation: u64) -> BytesMut {
-        let header = Header::of_generation(generation, State::Claimed { partition: 3, epoch: 1 });
+        let header = Header { stamp: generation.into(), state: State::Claimed { partition: 3, epoch: 1 } };
         let mut bytes = BytesMut::from(&header.encode(COPY.member, COPY.index)[..]);
         binder.encode(&mut bytes);
         let place = Place::new(3, Segment::new(77, [COPY]), HEADER_BYTES);

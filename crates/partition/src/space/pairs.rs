@@ -116,6 +116,27 @@ impl Space {
                 .is_some_and(|least| least < sharing)
     }
 
+    /// C23: where a repair that evens the pool out moves the partition's segments on `members`, if anywhere. A member that
+    /// is smaller than one that they leave takes them only while it is emptier.
+    pub fn evener_pair(&self, partition: PartitionId, members: &[MemberId]) -> Option<Members> {
+        let pool = &self.segments.pool;
+        let home =
+            pool.is_evening_wanted().then(|| Members::from_slice(&pool.seats(partition)[..self.copies()]))?;
+        let can_take = |taker: MemberId| {
+            let free = self.sampled_free_share(taker).unwrap_or(0.0);
+            let relieves = |&giver: &MemberId| {
+                home.contains(&giver)
+                    || LARGER * pool.segment_count(taker) as f32 >= pool.segment_count(giver) as f32
+                    || free > self.free_share(giver) + ROOMIER
+            };
+            members.contains(&taker) || free >= PLENTY && members.iter().all(relieves)
+        };
+        let is_better = home.iter().any(|member| !members.contains(member))
+            && pool.sharing(&home) == Sharing::Nothing
+            && home.iter().all(|&member| self.is_fit(member) && can_take(member));
+        is_better.then_some(home)
+    }
+
     /// Steps round the ring, beyond the members that are near the partition.
     fn remoteness(&self, partition: PartitionId, member: MemberId) -> usize {
         let pool = &self.segments.pool;
@@ -284,6 +305,9 @@ impl Space {
     /// on a member that departs, or a repair separates them.
     pub fn pair_for_survivors(&self, partition: PartitionId, members: &[MemberId]) -> Option<Members> {
         let pool = &self.segments.pool;
+        if let evener @ Some(_) = self.evener_pair(partition, members) {
+            return evener;
+        }
         let must_move = members.len() < self.copies()
             || members.iter().any(|&member| {
                 !pool.is_active(member) || !self.is_fit(member) && hooks::sabotaged("C11.waits")

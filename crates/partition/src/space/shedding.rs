@@ -7,18 +7,21 @@ use std::cell::Cell;
 use std::rc::Weak;
 use std::time::Duration;
 
+use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_host::{Instant, hooks, now};
 use tenure_pool::MemberId;
 
 use super::Space;
 use crate::Error;
 
-/// Of a member's segments, in live records. The sizing rule keeps below it, and there a flood of puts is only slowed.
-const OVERFULL: f32 = 0.86;
-const FIRST_PATIENCE: Duration = Duration::from_millis(200);
+/// Of the segments in reach, in live records. The sizing rule keeps below it, and there a flood of puts is only slowed.
+const OVERFULL: f32 = 0.87;
+const FIRST_PATIENCE: Duration = Duration::from_millis(400);
 /// For as long as puts have been refused within [`RELAPSE`].
 const LATER_PATIENCE: Duration = Duration::from_millis(10);
 const RELAPSE: Duration = Duration::from_secs(3);
+/// A batch in a tight pool needs no more, unless it is one large write. That takes long to find room in any pool.
+const USUAL_SEGMENTS: usize = 3;
 const SAMPLED_PARTITIONS: usize = 16;
 
 #[derive(Default)]
@@ -27,8 +30,8 @@ pub(super) struct Shedding {
 }
 
 impl Space {
-    /// For puts that have `waited` for a segment on `pair`.
-    pub(super) fn should_shed(&self, waited: Duration, pair: &[MemberId]) -> bool {
+    /// For puts that have `waited` for `count` segments on `pair`.
+    pub(super) fn should_shed(&self, waited: Duration, count: usize, pair: &[MemberId]) -> bool {
         let is_relapse = self.shedding.refused_at.get().is_some_and(|then| then.elapsed() < RELAPSE);
         // If nothing trickles, the garbage may be another worker's. Then only a lasting shortage shows that the pool is full.
         let is_late = if is_relapse {
@@ -36,7 +39,7 @@ impl Space {
         } else {
             waited >= FIRST_PATIENCE && self.has_gained_within(waited)
         };
-        is_late && pair.iter().any(|&member| self.is_tight(member) && self.live_share(member) > OVERFULL)
+        is_late && count <= USUAL_SEGMENTS && self.is_any_tight(pair) && self.live_share() > OVERFULL
     }
 
     /// Puts are then refused at once, until a pair is seen to have room.
@@ -47,18 +50,29 @@ impl Space {
         Error::Full
     }
 
-    /// Other workers' segments are taken to be as full as this one's, since all clean to the same bar.
-    fn live_share(&self, member: MemberId) -> f32 {
-        let (fenced, mut live_bytes, mut segments) = (self.fenced.borrow(), 0, 1);
+    /// Of the members that this worker's partitions use. Other workers' segments there are taken to be as full as its own,
+    /// since all clean to the same bar.
+    fn live_share(&self) -> f32 {
+        let (fenced, mut live_bytes, mut held) =
+            (self.fenced.borrow(), FxHashMap::<_, u64>::default(), FxHashSet::default());
         let sample = fenced.values().step_by(fenced.len().div_ceil(SAMPLED_PARTITIONS).max(1));
         for partition in sample.filter_map(Weak::upgrade) {
-            live_bytes += partition.live_bytes();
-            segments += partition.index.borrow().checkpoint.manifest.table.len()
-                + partition.log.borrow().chain.links.len()
-                - 1;
+            let (index, log) = (partition.index.borrow(), partition.log.borrow());
+            let rows = index.checkpoint.manifest.table.iter().map(|row| (row.segment, row.live_bytes));
+            for (segment, live) in rows.chain(log.chain.segments().map(|segment| (segment, 0))) {
+                for copy in segment.copies() {
+                    held.insert(copy.holder());
+                    *live_bytes.entry(copy.member).or_default() += u64::from(live);
+                }
+            }
         }
-        let reserved = self.quota(member).total as f32 / self.segments.pool.segment_count(member) as f32;
-        let in_use = 1.0 - reserved - self.free_share(member);
-        in_use * live_bytes as f32 / (segments * self.segments.geometry.segment_bytes) as f32
+        live_bytes.retain(|&member, _| self.is_usable(member));
+        let segments = held.iter().filter(|copy| live_bytes.contains_key(&copy.member)).count().max(1);
+        let in_use = |member| {
+            1.0 - self.free_share(member)
+                - self.quota(member).total as f32 / self.segments.pool.segment_count(member) as f32
+        };
+        let live: f32 = live_bytes.into_iter().map(|(member, bytes)| bytes as f32 * in_use(member)).sum();
+        live / (segments * self.segments.geometry.segment_bytes) as f32
     }
 }

@@ -30,6 +30,8 @@ const SWEEP_AFTER_TAKEOVER: u32 = 8192;
 /// What this worker knows of one memory node's segments.
 #[derive(Default)]
 pub(super) struct Knowledge {
+    /// How many it has. Its number may go to a member of another size.
+    segments: u32,
     position: Cell<u32>,
     /// Coprime with the number of segments, so a lap visits each once. Every worker has its own: one that
     /// followed in another's steps would see only what that one had claimed.
@@ -72,8 +74,19 @@ impl Knowledge {
 
 impl Space {
     pub(super) fn knowledge(&self, member: MemberId) -> Rc<Knowledge> {
-        let start = || Knowledge { position: (random_below(1 << 32) as u32).into(), ..Knowledge::default() };
-        self.members.borrow_mut().entry(member).or_insert_with(|| Rc::new(start())).clone()
+        let (segments, mut members) = (self.segments.pool.segment_count(member), self.members.borrow_mut());
+        let start = || {
+            Rc::new(Knowledge {
+                segments,
+                position: (random_below(1 << 32) as u32).into(),
+                ..Knowledge::default()
+            })
+        };
+        let known = members.entry(member).or_insert_with(start);
+        if known.segments != segments {
+            *known = start();
+        }
+        known.clone()
     }
 
     /// The estimated share of the node's segments that are free. Until it is sampled, enough not to clean.
@@ -260,6 +273,11 @@ pub(super) async fn patrol(space: Weak<Space>) {
         let pool = &space.segments.pool;
         if space.is_full() {
             pool.members().into_iter().for_each(|member| space.knowledge(member).owe(HEADERS_PER_TICK));
+        } else if pool.is_evening_wanted() {
+            let seats = BTreeSet::from_iter(
+                space.fenced.borrow().keys().flat_map(|&partition| pool.seats(partition)),
+            );
+            seats.into_iter().for_each(|member| space.knowledge(member).owe(IDLE_HEADERS));
         } else if tick % IDLE_TICKS == 0 {
             space.fenced.borrow_mut().retain(|_, partition| partition.strong_count() > 0);
             let due: BTreeSet<_> =

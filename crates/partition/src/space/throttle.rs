@@ -262,7 +262,7 @@ impl Space {
                 }
                 self.note_claim(count, 0)?;
             }
-            if self.should_shed(began.elapsed(), &pair) {
+            if self.should_shed(began.elapsed(), count, &pair) {
                 return Err(self.refuse_puts());
             }
             hooks::probe("space: puts waited for the cleaner");

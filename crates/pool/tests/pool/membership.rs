@@ -67,7 +67,7 @@ fn only_an_empty_memory_node_can_be_added() {
         ));
         assert!(matches!(
             add_member(&pool, nodes[0].address(), None, format).await,
-            Err(AdminError::Invalid(_))
+            Err(AdminError::IsMember { .. })
         ));
         assert!(matches!(
             set_address(&pool, foreign[0].address(), async || Ok(())).await,

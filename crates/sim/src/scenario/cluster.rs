@@ -26,6 +26,8 @@ pub struct MemoryNode {
     restart_at: Cell<Duration>,
     /// It found its disk damaged, said so, and stays down.
     pub has_given_up: Cell<bool>,
+    /// It erases its disk before it next starts.
+    is_dismissed: Cell<bool>,
     pub ailment: Cell<Option<Ailment>>,
     /// Its disk has lost something, at some time.
     pub has_forgotten: Cell<bool>,
@@ -172,6 +174,7 @@ impl Cluster {
             process: RefCell::default(),
             restart_at: Cell::default(),
             has_given_up: Cell::new(false),
+            is_dismissed: Cell::new(false),
             ailment: Cell::new(None),
             has_forgotten: Cell::new(false),
             is_spoilt: Cell::new(false),
@@ -183,6 +186,10 @@ impl Cluster {
     }
 
     fn start_memory_node(&self, node: &Rc<MemoryNode>) {
+        if node.is_dismissed.take() {
+            node.drive.lose_power();
+            node.drive.platters.replace(self.blank_platters());
+        }
         let (process, workload) = (self.new_process("memory", node.machine), self.workload.clone());
         let options = tenure_memory::Options { size: self.setup.member_bytes, ..Default::default() };
         let (address, disk, own) = (node.address(), Mounted(node.drive.clone()), process.clone());
@@ -191,7 +198,9 @@ impl Cluster {
             let Ok(listener) = Listener::bind(&address) else { return };
             let Err(error) = tenure_memory::serve(listener, disk, options).await;
             workload.world.note(format_args!("exits: {error}"));
-            supervised.has_given_up.set(!matches!(error, Error::Disk(_)));
+            supervised.is_dismissed.set(matches!(error, Error::Dismissed));
+            supervised.has_forgotten.update(|had| had || supervised.is_dismissed.get());
+            supervised.has_given_up.set(!matches!(error, Error::Disk(_) | Error::Dismissed));
             if supervised.has_given_up.get() && !supervised.has_forgotten.get() {
                 workload.world.fail(format_args!("a memory node stopped with no cause: {error}"));
             }

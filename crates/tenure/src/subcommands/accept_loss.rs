@@ -50,11 +50,11 @@ pub fn run(args: Args) -> Result<()> {
     let mut addresses = args.address.iter().cloned();
     let losses = Vec::from_iter(args.member.iter().map(|&member| (MemberId(member), addresses.next())));
     migrate_without(losses[0].clone(), &args)?;
-    let listed = Vec::from_iter(args.pool.pool.iter().chain(&args.address).cloned());
+    let listed = Vec::from_iter(args.pool.addresses().iter().chain(&args.address).cloned());
     for done in 0..losses.len() {
         let (losses, listed) = (losses[done..].to_vec(), listed.clone());
         let (tls, secrets) = (args.pool.tls()?, args.pool.secret.load()?);
-        flags::with_pool(tls, args.pool.wanted(), args.pool.pool.clone(), secrets, async move |pool| {
+        flags::with_pool(tls, args.pool.wanted(), args.pool.addresses(), secrets, async move |pool| {
             accept_first(&pool, &losses, &listed).await
         })?;
     }
@@ -93,7 +93,7 @@ async fn accept_first(pool: &Pool, losses: &[Loss], listed: &[String]) -> Result
 /// A pool that awaits its migration cannot be opened, and `migrate` gives up no disk.
 fn migrate_without((lost, address): Loss, args: &Args) -> Result<()> {
     let options = MigrationOptions { lost: Some((lost, address)), ..MigrationOptions::default() };
-    let (addresses, secrets) = (args.pool.pool.clone(), args.pool.secret.load()?);
+    let (addresses, secrets) = (args.pool.addresses(), args.pool.secret.load()?);
     args.pool.tls()?.block_on(async move {
         if Migration::is_due(&addresses, &secrets, &options).await {
             let layout = migrate(&addresses, &secrets, &options).await?.layout;

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
+use tenure_pool::AdminError;
 
 use super::patience::Patience;
 use crate::flags::{self, PoolArgs};
@@ -11,9 +12,9 @@ use crate::flags::{self, PoolArgs};
 pub struct Args {
     #[command(flatten)]
     pool: PoolArgs,
-    /// The new memory node, already running on an empty directory
-    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
-    address: String,
+    /// The new memory node, already running on an empty directory. HOST:7100-7107 adds those eight
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::addresses)]
+    address: flags::Addresses,
     /// Its zone, if `init` was given zones
     #[arg(long, value_name = "NAME")]
     zone: Option<String>,
@@ -23,17 +24,20 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     args.pool.with_pool(async move |pool| {
-        let add = async || {
-            tenure_partition::insist_on_room_at(&pool, &args.address).await?;
-            tenure_pool::add_member(
-                &pool,
-                &args.address,
-                args.zone.as_deref(),
-                tenure_partition::format_member,
-            )
-            .await
-        };
-        let member = args.patience.retry(add).await?;
-        Ok(writeln!(io::stdout(), "Added {} as memory node {member}.", args.address)?)
+        let addresses = args.address.0;
+        args.patience.retry(async || tenure_partition::insist_on_room_at(&pool, &addresses).await).await?;
+        for address in &addresses {
+            let add = async || {
+                tenure_pool::add_member(&pool, address, args.zone.as_deref(), tenure_partition::format_member)
+                    .await
+            };
+            match args.patience.retry(add).await {
+                Ok(member) => writeln!(io::stdout(), "Added {address} as memory node {member}.")?,
+                // An earlier run was interrupted.
+                Err(AdminError::IsMember { .. }) if Some(address) != addresses.last() => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
     })
 }

@@ -122,8 +122,8 @@ fn configure(args: &Args) -> Result<Config> {
     }
     let advertise_is_indirect = args.advertise.as_ref().is_some_and(|advertise| *advertise != args.listen);
     let advertise =
-        args.advertise.clone().map_or_else(|| reachable_address(&args.listen, &args.pool.pool), Ok)?;
-    let mut defaults = Config::new(&args.listen, args.pool.pool.clone());
+        args.advertise.clone().map_or_else(|| reachable_address(&args.listen, &args.pool.addresses()), Ok)?;
+    let mut defaults = Config::new(&args.listen, args.pool.addresses());
     defaults.store.cache_policy = match args.cache_policy {
         CachePolicy::Adaptive => Policy::Adaptive,
         CachePolicy::NoPages => Policy::ShortcutsOnly,

@@ -24,7 +24,7 @@ pub struct Args {
     /// Of all data. Two need three memory nodes or more; with one, a lost disk loses keys
     #[arg(long, value_name = "1|2", default_value_t = 2)]
     copies: u32,
-    /// The zone of each memory node, in the order of --pool. Copies share one only if no other is up with room [default: each host is a zone]
+    /// The zone of each memory node or range of ports, in the order of --pool. Copies share one only if no other is up with room [default: each host is a zone]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     zones: Vec<String>,
     /// The bits of each key's hash that the index keeps [default: 20 to 32, by partition size]
@@ -35,6 +35,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let mut zones = args.zones;
+    if zones.len() == args.pool.pool.len() {
+        zones = zones
+            .iter()
+            .zip(&args.pool.pool)
+            .flat_map(|(zone, machine)| vec![zone.clone(); machine.0.len()])
+            .collect();
+    }
     let options = Options {
         name: args.pool.pool_name,
         partitions: args.partitions,
@@ -46,11 +54,11 @@ pub fn run(args: Args) -> Result<()> {
             .context("the segment size is too large")?,
         cells: args.cells,
         copies: args.copies,
-        zones: args.zones,
+        zones,
         hash_bits: args.hash_bits,
         ..Options::default()
     };
-    let (tls, addresses, secrets) = (args.pool.tls()?, args.pool.pool, args.pool.secret.load()?);
+    let (tls, addresses, secrets) = (args.pool.tls()?, args.pool.addresses(), args.pool.secret.load()?);
     let layout = tls.block_on(async move {
         let init =
             async || tenure_pool::init(&addresses, &secrets, &options, tenure_partition::found_member).await;

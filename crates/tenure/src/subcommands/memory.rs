@@ -1,10 +1,12 @@
 //! `tenure memory`.
 
 use std::path::PathBuf;
+use std::sync::mpsc;
+use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use tenure_memory::Config;
+use anyhow::{Context, Result, bail, ensure};
+use tenure_memory::{Config, Error};
 use tenure_tls::{Tls, TrustArgs};
 
 use crate::exposure::ListenerTlsArgs;
@@ -21,9 +23,12 @@ pub struct Args {
     /// Allow a --dir that lives in memory or in a container's own layer, where the data will not last
     #[arg(long)]
     allow_volatile: bool,
-    /// The array's size, such as 4GiB. Fixed at the first start
+    /// The array's size, such as 4GiB, over all members. Fixed at the first start
     #[arg(long, value_parser = flags::size)]
     size: u64,
+    /// Memory nodes to run, each on a thread of its own, and on the next port after --listen and --metrics-listen
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
+    members: u16,
     /// Added to every round trip, to model a slower fabric
     #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
     delay: Duration,
@@ -55,7 +60,8 @@ pub fn run(args: Args) -> Result<()> {
         plain_listen: args.metrics_listen,
         trust: args.trust.load()?,
     };
-    config.check()?;
+    let members = share_out(&config, args.members)?;
+    members.iter().try_for_each(Config::check)?;
     match volatility::require_durable(&config.dir) {
         Err(risk) if args.allow_volatile => tracing::warn!("the data may be lost: {risk:#}"),
         Err(risk) => {
@@ -66,9 +72,65 @@ pub fn run(args: Args) -> Result<()> {
     process::survive_reload_signal();
     // Everything that was answered is synced, so there is nothing to finish.
     process::on_stop_signal(|| process::exit(0))?;
-    if config.metrics_listen.is_some() {
-        readiness::hold_back(&config, tls.trust.clone())?;
+    for config in members.iter().filter(|config| config.metrics_listen.is_some()) {
+        readiness::hold_back(config, tls.trust.clone())?;
     }
-    let Err(error) = tls.block_on(tenure_memory::start(config))?;
-    Err(error.into())
+    if let [only] = &members[..] {
+        return serve(only, &tls);
+    }
+    let (ended, endings) = mpsc::channel();
+    for (number, config) in members.into_iter().enumerate() {
+        let (ended, tls) = (ended.clone(), tls.clone());
+        thread::Builder::new()
+            .name(format!("member-{number}"))
+            .spawn(move || ended.send(serve(&config, &tls)))?;
+    }
+    // The first failure ends the process.
+    endings.recv()?
+}
+
+fn serve(config: &Config, tls: &Tls) -> Result<()> {
+    let tls = Tls { plain_listen: config.metrics_listen.clone(), ..tls.clone() };
+    loop {
+        match tls.clone().block_on(tenure_memory::start(config.clone()))? {
+            Err(Error::Dismissed) => {
+                tracing::warn!(dir = ?config.dir, "the pool had given this disk up, and has restored all that it held; starting empty");
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+/// The first member keeps its files in the directory itself, as a lone one does, and each other in one within that.
+fn share_out(whole: &Config, count: u16) -> Result<Vec<Config>> {
+    let dir_of = |number: u16| {
+        if number == 0 { whole.dir.clone() } else { whole.dir.join(format!("member-{number}")) }
+    };
+    let has_disk = |number| dir_of(number).join("disk").exists();
+    let known = (1..).find(|&number| !dir_of(number).exists()).unwrap_or(u16::MAX);
+    ensure!(
+        known == count || !(0..known).any(has_disk),
+        "{:?} was first started with --members {known}, and that is fixed. To add members, give them another directory",
+        whole.dir
+    );
+    // All are made before any has a disk, so that a first start which is interrupted leaves the count whole.
+    for dir in (1..count).map(dir_of) {
+        std::fs::create_dir_all(&dir).with_context(|| format!("cannot create {dir:?}"))?;
+    }
+    let member = |number| {
+        Ok(Config {
+            listen: flags::later_port(&whole.listen, number)?,
+            metrics_listen: whole
+                .metrics_listen
+                .as_ref()
+                .map(|first| flags::later_port(first, number))
+                .transpose()?,
+            standing: Default::default(),
+            dir: dir_of(number),
+            size: whole.size / u64::from(count),
+            bandwidth_bits: whole.bandwidth_bits.map(|bits| bits / u64::from(count)),
+            ..whole.clone()
+        })
+    };
+    (0..count).map(member).collect()
 }

@@ -31,7 +31,7 @@ pub fn run(args: Args) -> Result<()> {
     let Args { copies, rename, .. } = args;
     let options = MigrationOptions { copies, zones: args.zones, rename, ..MigrationOptions::default() };
     let (tls, wanted, secrets) = (args.pool.tls()?, args.pool.wanted(), args.pool.secret.load()?);
-    let addresses = args.pool.pool;
+    let addresses = args.pool.addresses();
     let (migrated, is_revised, level) = tls.block_on(async move {
         let attempt = async || {
             // One that cannot be opened has no name yet, or is in a migration that was checked when it began.

@@ -12,8 +12,8 @@ pub struct Args {
     #[command(flatten)]
     pool: PoolArgs,
     /// Where the memory node is now running. Its disk says which member it is
-    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
-    address: String,
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::addresses)]
+    address: flags::Addresses,
     #[command(flatten)]
     patience: Patience,
 }
@@ -22,8 +22,11 @@ pub fn run(mut args: Args) -> Result<()> {
     args.pool.pool.push(args.address.clone());
     args.pool.with_pool(async move |pool| {
         let check = async || tenure_partition::insist_on_room_after_moves(&pool).await;
-        let member =
-            args.patience.retry(async || tenure_pool::set_address(&pool, &args.address, check).await).await?;
-        Ok(writeln!(io::stdout(), "Memory node {member} is now at {}.", args.address)?)
+        for address in &args.address.0 {
+            let member =
+                args.patience.retry(async || tenure_pool::set_address(&pool, address, check).await).await?;
+            writeln!(io::stdout(), "Memory node {member} is now at {address}.")?;
+        }
+        Ok(())
     })
 }

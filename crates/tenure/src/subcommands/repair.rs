@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use futures_util::future::join_all;
 use tenure_host::{Instant, now, sleep};
 use tenure_partition::{
-    Need, RepairError, Wholeness, cancel_repair, declare_lost, drain, migrate_laggard, repair,
+    Need, RepairError, Wholeness, cancel_repair, declare_lost, drain_together, migrate_laggard, repair,
     replace_empty_disks, survey,
 };
 use tenure_pool::{Lane, MemberId, Pool};
@@ -23,14 +23,14 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Args {
     #[command(flatten)]
     pool: PoolArgs,
-    /// First declare this memory node lost, for good: its number or address. An empty disk there takes its place.
-    /// One that is in service is drained, or with --address left alone
+    /// First declare this memory node lost, for good: its number or address, or a host for all that are there. An empty
+    /// disk there takes its place. One that is in service is drained, or with --address left alone
     #[arg(long, value_name = "MEMBER", conflicts_with = "drain")]
     lost: Option<String>,
     /// Where an empty replacement for the lost node is served [default: where that was]
-    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address, requires = "lost")]
-    address: Option<String>,
-    /// Move everything off this memory node, and remove it from the pool: its number or address
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::addresses, requires = "lost")]
+    address: Option<flags::Addresses>,
+    /// Move everything off this memory node, and remove it from the pool: its number or address, or a host for all that are there
     #[arg(long, value_name = "MEMBER")]
     drain: Option<String>,
     /// Leave a standing order in the pool: restore missing copies, and declare lost any memory node that has been away
@@ -73,18 +73,30 @@ pub fn run(args: Args) -> Result<()> {
         {
             return Ok(());
         }
+        let lost = args.lost.as_ref().map_or(Ok(Vec::new()), |name| find_members(&pool, name))?;
         if !args.watch {
-            let lost = args.lost.as_ref().map(|name| find_member(&pool, name)).transpose()?;
-            insist_on_answers(&pool, pool.members().into_iter().filter(|&member| Some(member) != lost))
+            insist_on_answers(&pool, pool.members().into_iter().filter(|member| !lost.contains(member)))
                 .await?;
         }
         let mut leaving = pool.leaving();
         if let Some(name) = &args.drain {
-            leaving.push(start_draining(&pool, find_member(&pool, name)?).await?);
-        } else if let Some(name) = &args.lost {
-            leaving.extend(
-                give_up(&pool, find_member(&pool, name)?, args.address.as_deref(), args.patience).await?,
+            leaving.extend(start_draining(&pool, find_members(&pool, name)?).await?);
+        } else if !lost.is_empty() {
+            let (successors, mut in_service) = (args.address.map(|it| it.0).unwrap_or_default(), Vec::new());
+            ensure!(
+                [0, lost.len()].contains(&successors.len()),
+                "--address needs one port for each of the {} memory nodes; nothing was changed",
+                lost.len()
             );
+            let successor = |position: usize| successors.get(position).map(String::as_str);
+            let found = lost
+                .iter()
+                .enumerate()
+                .map(|(at, &member)| is_in_service(&pool, member, successor(at), args.patience));
+            for (position, is_in_service) in join_all(found).await.into_iter().enumerate() {
+                in_service.extend(give_up(&pool, lost[position], successor(position), is_in_service).await?);
+            }
+            leaving.extend(start_draining(&pool, in_service).await?);
         } else if !args.watch {
             join_all(pool.members().into_iter().map(|member| args.patience.finds_in_service(&pool, member)))
                 .await;
@@ -111,28 +123,32 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
-async fn start_draining(pool: &Pool, member: MemberId) -> Result<MemberId> {
-    drain(pool, member).await?;
-    say(format_args!("Memory node {member} is being drained.")).map(|()| member)
+async fn start_draining(pool: &Pool, members: Vec<MemberId>) -> Result<Vec<MemberId>> {
+    drain_together(pool, &members).await?;
+    members.iter().try_for_each(|member| say(format_args!("Memory node {member} is being drained.")))?;
+    Ok(members)
 }
 
 /// A declaration is final, so a node that is only starting gets time to show its disk, unless it has a replacement.
-/// Returns the member if it is drained instead.
+async fn is_in_service(pool: &Pool, member: MemberId, replacement: Option<&str>, patience: Patience) -> bool {
+    match replacement {
+        _ if !pool.members().contains(&member) => false,
+        Some(_) => pool.link(member, Lane::Request).await.is_ok(),
+        None => patience.finds_in_service(pool, member).await,
+    }
+}
+
+/// Returns the member if it is to be drained instead.
 async fn give_up(
     pool: &Pool,
     member: MemberId,
     address: Option<&str>,
-    patience: Patience,
+    is_in_service: bool,
 ) -> Result<Option<MemberId>> {
-    let is_in_service = match address {
-        _ if !pool.members().contains(&member) => false,
-        Some(_) => pool.link(member, Lane::Request).await.is_ok(),
-        None => patience.finds_in_service(pool, member).await,
-    };
     if is_in_service {
         let was_replaced = pool.incarnation(member) > 0 && pool.is_active(member);
         match address {
-            None if !was_replaced => return start_draining(pool, member).await.map(Some),
+            None if !was_replaced => return Ok(Some(member)),
             // An earlier run admitted this disk, and was interrupted.
             None if survey(pool).await.being_refilled.contains(&member) => {
                 return say(format_args!("Memory node {member} already has a new disk, and stays."))
@@ -150,7 +166,7 @@ async fn give_up(
         }
     }
     if let Some(address) = address {
-        tenure_partition::insist_on_room_at(pool, address).await?;
+        tenure_partition::insist_on_room_at(pool, &[address]).await?;
     }
     match declare_lost(pool, member, address).await? {
         true => say(format_args!("Memory node {member} has a new disk.")),
@@ -196,7 +212,14 @@ async fn leave_order(pool: &Pool, After(patience): After) -> Result<()> {
 async fn repair_once(pool: &Pool) -> Result<Wholeness> {
     let (began, reported_at) = (now(), Cell::new(None::<Instant>));
     let report = |left: &Wholeness| {
-        if !left.is_whole() && reported_at.get().is_none_or(|then| then.elapsed() >= REPORT_INTERVAL) {
+        let is_due = reported_at.get().is_none_or(|then| then.elapsed() >= REPORT_INTERVAL);
+        if is_due && left.stray_bytes > 0 {
+            reported_at.set(Some(now()));
+            _ = say(format_args!(
+                "Evening the memory nodes out: up to {} has yet to move",
+                ByteSize(left.stray_bytes)
+            ));
+        } else if is_due && !left.is_whole() {
             reported_at.set(Some(now()));
             let Wholeness { single_copy_bytes, short_of_seats, unchecked, .. } = *left;
             _ = say(format_args!(
@@ -222,16 +245,24 @@ async fn repair_once(pool: &Pool) -> Result<Wholeness> {
     Ok(wholeness)
 }
 
-fn find_member(pool: &Pool, name: &str) -> Result<MemberId> {
-    let by_number = name.parse().ok().map(MemberId).filter(|&member| pool.address(member).is_some());
-    let by_address = || {
-        pool.members()
-            .into_iter()
-            .find(|&member| pool.address(member).is_some_and(|at| at.eq_ignore_ascii_case(name)))
+/// By number, address, range of ports or host.
+fn find_members(pool: &Pool, name: &str) -> Result<Vec<MemberId>> {
+    if let Some(member) = name.parse().ok().map(MemberId).filter(|&member| pool.address(member).is_some()) {
+        return Ok(vec![member]);
+    }
+    let (mut members, addresses) = (pool.members(), flags::addresses(name).map_or(Vec::new(), |it| it.0));
+    let is_named = |address: &str| {
+        let host = tenure_host::host_and_port(address).map(|(host, _)| host);
+        addresses.iter().any(|named| named.eq_ignore_ascii_case(address))
+            || host.is_some_and(|host| host.eq_ignore_ascii_case(name.trim_matches(['[', ']'])))
     };
-    by_number
-        .or_else(by_address)
-        .with_context(|| format!("the pool has no memory node {name:?}; see `tenure status`"))
+    members.retain(|&member| pool.address(member).is_some_and(|address| is_named(&address)));
+    ensure!(!members.is_empty(), "the pool has no memory node {name:?}; see `tenure status`");
+    ensure!(
+        members.len() == 1 || members != pool.members(),
+        "{name} names every memory node of the pool; nothing was changed"
+    );
+    Ok(members)
 }
 
 fn say(line: std::fmt::Arguments<'_>) -> Result<()> {

@@ -2,6 +2,7 @@
 //!
 //! Each loopback address is a host.
 
+mod machines;
 mod unattended;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
@@ -36,6 +37,8 @@ struct Memory {
 /// Memory nodes, and one compute node.
 struct Site {
     memory: Vec<Memory>,
+    /// What commands are given as the pool, if not those.
+    listed: Option<String>,
     mebibytes: u64,
     /// Of the memory nodes that start next.
     delay_ms: u64,
@@ -57,8 +60,15 @@ impl Site {
     }
 
     fn uninitialised(hosts: &[u8], mebibytes: u64) -> Site {
-        let mut site =
-            Site { memory: Vec::new(), mebibytes, delay_ms: 0, flags: "", compute: None, port: port() };
+        let mut site = Site {
+            memory: Vec::new(),
+            listed: None,
+            mebibytes,
+            delay_ms: 0,
+            flags: "",
+            compute: None,
+            port: port(),
+        };
         for (member, &host) in hosts.iter().enumerate() {
             let (port, directory) = (port(), TempDir::new().unwrap());
             site.memory.push(Memory { process: None, address: port.address, directory, _port: port });
@@ -69,7 +79,7 @@ impl Site {
 
     fn line(&self, command: &str) -> String {
         let addresses = Vec::from_iter(self.memory.iter().map(|node| node.address.to_string()));
-        format!("{command} --pool {}", addresses.join(","))
+        format!("{command} --pool {}", self.listed.clone().unwrap_or(addresses.join(",")))
     }
 
     fn start(&mut self, member: usize) {

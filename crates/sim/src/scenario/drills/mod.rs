@@ -4,6 +4,7 @@
 mod actor;
 mod clocks;
 mod feeds;
+mod folds;
 mod forwarding;
 mod gateway;
 mod hidden;
@@ -101,6 +102,8 @@ pub enum Drill {
     AbandonedDrain,
     /// A drill: a standing order meets dead members, empty and old disks, and a planner that is cut off
     UnattendedLosses,
+    /// A drill: members that a standing order gave up return, others are added, and owners die while seats are dealt
+    ReturningMembers,
     /// A drill: a memory node returns at once with an empty disk, and another restarts
     RestartBesideTheEmpty,
     /// A drill: one copy restarts, and then the other dies with the owner
@@ -127,6 +130,8 @@ pub enum Drill {
     ManySmallDeletes,
     /// A drill: values shrink all over a full pool, which leaves little garbage in any segment
     ScatteredShrinking,
+    /// A drill: members of a crowded pool are away in turn, and their partners' copies are folded
+    FoldedCopies,
     /// A drill: a member loses a write before any check has covered it
     UncheckedNewcomer,
     /// A drill: a restarted member begins to lag while its copies are being checked
@@ -195,6 +200,7 @@ impl Drill {
             NewerSeats => None,
             ScatteredShrinking | ExpiredField | Feed => None,
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove => Some(2),
+            FoldedCopies | ReturningMembers => Some(2),
             SlowNodes | LaggingCheck | StoppedInADrain | OldDiskThenLoss => Some(2),
             LargeIndex | SharedNames | Repeats | Pages | Merges => None,
             StaleDeclaration | UnpublishedDeclaration => Some(2),
@@ -210,7 +216,7 @@ impl Drill {
         setup.members = match self {
             Drill::TwoLosses => 3,
             Drill::StoppedInADrain | Drill::UnattendedLosses => 5,
-            Drill::AbandonedDrain => 4,
+            Drill::AbandonedDrain | Drill::ReturningMembers => 4,
             Drill::DeafHeir => 7,
             Drill::TwoMajorities | Drill::OldCopyAlone => 4,
             Drill::StaleDeclaration | Drill::UnpublishedDeclaration => 4,
@@ -226,7 +232,7 @@ impl Drill {
             _ => 2 * setup.pool.copies as usize - 1,
         };
         let (segments, partitions) = match self {
-            Drill::DeafHeir => (SEGMENTS, 4),
+            Drill::DeafHeir | Drill::ReturningMembers => (SEGMENTS, 4),
             Drill::RestartBesideTheEmpty => (SEGMENTS, 2),
             Drill::CutFrees => (stranding::SEGMENTS, 1),
             Drill::SweptCheckpoint | Drill::MissedByOne | Drill::StoppedInADrain => (SEGMENTS, 2),
@@ -281,6 +287,7 @@ impl Drill {
             Drill::DeafHeir => told(news::deaf_heir(cluster).await),
             Drill::ForgetfulVoters => told(news::forgetful_voters(cluster).await),
             Drill::AbandonedDrain => told(news::abandoned_drain(cluster).await),
+            Drill::ReturningMembers => told(news::returning_members(cluster).await),
             Drill::UnattendedLosses => told(news::unattended_losses(cluster).await),
             Drill::RestartBesideTheEmpty => told(suspensions::restart_beside_the_empty(cluster).await),
             Drill::RestartThenLoss => told(runs::restart_then_loss(cluster).await),
@@ -293,6 +300,7 @@ impl Drill {
             Drill::BatchInFlight => told(runs::batch_in_flight(cluster).await),
             Drill::NoRoomToSettle => told(room::no_room_to_settle(cluster).await),
             Drill::NoRoomAfterACut => told(room::no_room_after_a_cut(cluster).await),
+            Drill::FoldedCopies => told(folds::write_through_outages(cluster).await),
             Drill::LargeIndex => reserves::large_index(cluster).await,
             Drill::ManySmallDeletes => cluster.cast(&Cues::default(), reserves::many_small_deletes).await,
             Drill::ScatteredShrinking => reserves::scattered_shrinking(cluster).await,

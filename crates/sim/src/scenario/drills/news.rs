@@ -47,6 +47,21 @@ impl Puppet {
         Ok(worker)
     }
 
+    async fn heir_to_all(cluster: &Rc<Cluster>) -> Outcome<Puppet> {
+        let heir = Puppet::start(cluster).await?;
+        drop(heir.order(async |stage| {
+            let own = async |id| loop {
+                if let Ok(partition) = stage.actor.site.take_over(id, u32::MAX).await {
+                    return tend(&partition).await;
+                }
+                sleep(TICK).await;
+            };
+            futures_util::future::join_all((0..stage.actor.pool.layout().partitions as u16).map(own)).await;
+            Ok(())
+        }));
+        Ok(heir)
+    }
+
     async fn planner(cluster: &Rc<Cluster>) -> Outcome<Puppet> {
         let planner = Puppet::start(cluster).await?;
         drop(planner.order(async |stage| match keep_orders(&stage.actor.pool).await {}));
@@ -228,5 +243,50 @@ pub async fn unattended_losses(cluster: &Rc<Cluster>) -> Outcome {
     }
     worker.kill();
     cluster.afflict(node(dice.pick(&pool.members())), Ailment::Dead(Death::Kill));
+    read_afresh(cluster, &[]).await
+}
+
+/// C23 and C24: under rival planners, members that were given up return, and others are added. Owners die while seats are dealt.
+pub async fn returning_members(cluster: &Rc<Cluster>) -> Outcome {
+    let (dice, pool) = (&cluster.world.dice, cluster.open_pool().await?);
+    cluster.is_fleet_stopped.set(true);
+    let node_of = |member| {
+        let mut nodes = cluster.memory_nodes().into_iter();
+        nodes.find(|node| pool.address(member).is_some_and(|at| *at == node.address())).ok_or("no such node")
+    };
+    Puppet::worker(cluster).await?.kill();
+    let mut worker = Puppet::heir_to_all(cluster).await?;
+    eventually("a whole pool", async || survey(&pool).await.is_whole()).await?;
+    let _planners = [Puppet::planner(cluster).await?, Puppet::planner(cluster).await?];
+    pool.order_repair_after(Some(STANDING)).await?;
+    for _ in 0..2 {
+        let (victim, count) = (dice.pick(&pool.seats(0)[..2]), pool.members().len());
+        let node = node_of(victim)?;
+        // With no owner, nothing is repaired, and the old disk is one of the two that have the key.
+        cluster.afflict(&node, Ailment::Dead(Death::Kill));
+        sleep(2 * NOTICE).await;
+        worker.kill();
+        eventually("a declaration", async || pool.is_lost(victim)).await?;
+        cluster.cure(&node);
+        sleep(3 * STANDING).await;
+        if !pool.returner(victim).await.is_some_and(|returner| returner.has_old_disk()) {
+            return Err("a disk was erased before what it held had two copies elsewhere".into());
+        }
+        let is_growing = dice.one_in(2);
+        if is_growing {
+            let added = cluster.add_memory_node().address();
+            sleep(NOTICE).await;
+            add_member(&pool, &added, None, tenure_partition::format_member).await?;
+        }
+        for _ in 0..3 {
+            worker.kill();
+            worker = Puppet::heir_to_all(cluster).await?;
+            sleep(dice.millis(0..=8000)).await;
+        }
+        let is_even = || pool.members().len() == count + usize::from(is_growing) && !pool.is_deal_due(true);
+        eventually("a return", async || is_even() && is_repaired(&pool).await).await?;
+    }
+    worker.kill();
+    cluster.afflict(&*node_of(dice.pick(&pool.seats(0)))?, Ailment::Dead(Death::Kill));
     read_afresh(cluster, &[]).await
 }

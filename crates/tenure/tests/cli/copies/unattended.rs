@@ -5,7 +5,7 @@ use super::*;
 const KEYS: Range<usize> = 0..1000;
 
 impl Site {
-    fn states(&self) -> String {
+    pub(super) fn states(&self) -> String {
         let nodes = self.status()["memory_nodes"].take();
         Vec::from_iter(nodes.as_array().into_iter().flatten().filter_map(|node| node["state"].as_str()))
             .join(" ")
@@ -94,6 +94,24 @@ fn a_standing_order_repairs_one_loss_after_another_while_the_rest_have_room() {
     site.read(KEYS);
     succeeds(&site.line("repair --after never"));
     assert_eq!(site.status()["repair_after_seconds"], Value::Null);
+}
+
+#[test]
+fn a_node_that_the_standing_order_gave_up_rejoins_empty_and_gets_its_share_back() {
+    const KEYS: Range<usize> = 0..3000;
+    let mut site = Site::new(&[1; 4], 16, "");
+    site.write(KEYS);
+    let before = site.await_status(SAFE)["memory_nodes"][1].take();
+    succeeds(&site.line("repair --after 2s"));
+    site.stop(&[1]);
+    eventually("the loss", || (site.states() == "up up up").then_some(()));
+    site.start(1);
+    site.memory[1].process.as_ref().unwrap().expect("starting empty");
+    eventually("its share", || (site.live_bytes(1) > KEYS.len() * VALUE_BYTES / 3).then_some(()));
+    let after = site.await_status(SAFE)["memory_nodes"][1].take();
+    assert_eq!((&after["id"], &after["partitions"]), (&before["id"], &before["partitions"]));
+    succeeds(&site.line("repair --after never"));
+    site.read_without(&[2], KEYS);
 }
 
 #[test]

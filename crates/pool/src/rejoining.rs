@@ -1,0 +1,105 @@
+//! C24: a member that the standing order gave up comes back empty.
+//!
+//! Its old disk is **dismissed** by one CAS, upon which the node erases it and takes a new identity. Nothing else could wipe it
+//! safely: a rival's late write of zeros would land on the disk after it had rejoined.
+
+use std::cmp::Reverse;
+use std::fmt::Display;
+
+use tenure_host::{hooks, timeout};
+
+use crate::departure::format_as;
+use crate::disk::Disk;
+use crate::membership::{PATIENCE, add_disk, announce, revised};
+use crate::order::decide;
+use crate::placement::{History, Placement};
+use crate::records::{Entry, Stage};
+use crate::{AdminError, MemberId, Pool};
+
+/// What answers where a member was that may return.
+pub struct Returner {
+    pub member: MemberId,
+    entry: Entry,
+    disk: Disk,
+}
+
+impl Pool {
+    /// Those that the standing order gave up, and whose addresses no member has taken. The last to go is first, so that
+    /// each would find the seats as it left them.
+    pub fn awaited(&self) -> Vec<MemberId> {
+        let directory = self.directory();
+        let is_taken = |address| self.members().iter().any(|member| directory[member].address == address);
+        let is_awaited = |entry: &Entry| {
+            entry.stage == Stage::Lost && entry.may_return && !is_taken(entry.address.clone())
+        };
+        let mut awaited = Vec::from_iter(directory.keys().copied().filter(|id| is_awaited(&directory[id])));
+        awaited.sort_by_key(|id| Reverse(directory[id].departure));
+        awaited
+    }
+
+    /// For one of those: its own disk, or an empty one. Any other is left alone.
+    pub async fn returner(&self, member: MemberId) -> Option<Returner> {
+        let entry = self.directory().remove(&member)?;
+        let disk = timeout(PATIENCE, Disk::find(&entry.address, &self.0.secrets)).await?.ok()?;
+        let own = disk.superblock().ok().filter(|superblock| superblock.layout == *self.layout());
+        // An earlier planner may have begun to format it.
+        let is_welcome =
+            disk.is_blank() || own.is_some_and(|own| !own.ready || disk.identity() == entry.disk);
+        is_welcome.then_some(Returner { member, entry, disk })
+    }
+}
+
+impl Returner {
+    pub fn has_old_disk(&self) -> bool {
+        self.disk.identity() == self.entry.disk
+    }
+
+    /// Only once everything has two copies elsewhere. Until then `accept-loss` may need the disk.
+    pub async fn dismiss(self) -> Result<(), AdminError> {
+        hooks::probe("pool: a disk was dismissed");
+        let mut record = self.disk.link.greeting().dismissal();
+        record.resize(self.disk.record().len(), 0);
+        self.disk.cas(0, self.disk.record(), record.into()).await.map(drop)
+    }
+
+    /// It gets its own number and seats again, if that moves no two seats of a partition. Otherwise it is added like any other.
+    pub async fn admit<Failure: Display>(
+        self,
+        pool: &Pool,
+        are_seats_placed: impl AsyncFn() -> bool,
+        format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
+    ) -> Result<MemberId, AdminError> {
+        let Returner { member: id, entry: lost, disk } = self;
+        let entry = Entry {
+            incarnation: lost.incarnation + 1,
+            disk: disk.identity(),
+            stage: Stage::Active,
+            departure: None,
+            may_return: false,
+            ..revised(lost.clone(), &disk)
+        };
+        let fits = || {
+            let mut directory = pool.directory();
+            let is_remembered = History(&directory).deals() == lost.deals;
+            directory.insert(id, entry.clone()).is_some_and(|known| known == lost)
+                && is_remembered
+                && Placement::new(pool.layout(), &directory).is_one_move_from(&pool.placement())
+        };
+        let begun_as = disk.superblock().ok().map(|superblock| superblock.member);
+        if !fits() && begun_as == Some(id) {
+            return Err(AdminError::Invalid(
+                "the members changed while it rejoined; empty its directory".into(),
+            ));
+        } else if !fits() || disk.size() < lost.size || begun_as.is_some_and(|other| other != id) {
+            return add_disk(pool, disk, lost.domain, format_member).await;
+        }
+        let disk = format_as(pool, id, disk, &format_member).await?;
+        let propose =
+            async || Ok::<_, AdminError>((fits() && are_seats_placed().await).then(|| (id, entry.clone())));
+        if decide(pool, None, propose).await?.is_none() && !pool.is_served_at(id, &disk.address).await {
+            return Err(AdminError::Invalid("the members or their seats are changing".into()));
+        }
+        announce(pool, &disk, id, entry).await?;
+        disk.mark_ready().await.map(|_| id)
+    }
+}
