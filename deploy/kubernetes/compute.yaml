@@ -25,6 +25,11 @@ spec:
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: {matchLabels: {app: tenure-compute}}
       volumes:
         - {name: secrets, secret: {secretName: tenure}}
       containers:
@@ -36,6 +41,8 @@ spec:
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
             # Pools in other namespaces have the same host names, and their pods reuse this one's addresses.
             - {name: TENURE_POOL_NAME, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
+            # Empty unless the cluster copies this label from nodes to their pods.
+            - {name: TENURE_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           args:
             - compute
             - --listen=[$(POD_IP)]:7000

@@ -17,5 +17,6 @@ spec:
           envFrom: [{configMapRef: {name: tenure}}]
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           env: [{name: TENURE_POOL_NAME, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}]
+          # With over three memory pods, or for compute pods to read in their own zones, add --zones=NAME,... with each pod's zone.
           args: [init, --wait=10m]
           volumeMounts: [{name: secrets, mountPath: /etc/tenure, readOnly: true}]

@@ -17,6 +17,7 @@ pub struct Config {
     pub pool: Vec<String>,
     /// The pool that they must lead to.
     pub wanted_pool: Wanted,
+    pub zone: Option<String>,
     pub secrets: Secrets,
     /// The passwords that clients may give. With none, they need not log in.
     pub passwords: Secrets,
@@ -50,6 +51,7 @@ impl Config {
             listen,
             pool,
             wanted_pool: Wanted::Any,
+            zone: None,
             secrets: Secrets::none(),
             passwords: Secrets::none(),
             admin_passwords: Secrets::none(),

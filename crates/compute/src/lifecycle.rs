@@ -147,6 +147,14 @@ async fn open_pool(
     let opening = pin!(async {
         let pool = Pool::open_telling(&setup.config.pool, &setup.config.secrets, &wait_for).await?;
         pool.insist_on(setup.config.wanted_pool, &setup.config.pool)?;
+        if let Some(zone) = &setup.config.zone
+            && !pool.set_own_zone(zone)
+        {
+            tracing::warn!(
+                ?zone,
+                "no memory node is in this node's --zone, so none is preferred; compare it with `init --zones`"
+            );
+        }
         if *setup.process.pool_id.get_or_init(|| pool.layout().pool_id) != pool.layout().pool_id {
             return Err(PoolError::Misconfigured("the nodes at --pool belong to different pools".into()));
         }

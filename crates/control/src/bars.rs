@@ -4,6 +4,7 @@
 //! all its other keys wait for up to half a second meanwhile. So partitions go to other workers where they can.
 
 use serde::{Deserialize, Serialize};
+use tenure_pool::{PartitionId, Pool};
 
 const PARTS: usize = u128::BITS as usize;
 
@@ -12,6 +13,13 @@ const PARTS: usize = u128::BITS as usize;
 pub struct Bars(pub u128);
 
 impl Bars {
+    /// C25: those whose middles have no copy in this worker's zone.
+    pub(crate) fn of_far_partitions(pool: &Pool) -> Bars {
+        let middle =
+            |part: usize| ((2 * part + 1) * pool.layout().partitions as usize / (2 * PARTS)) as PartitionId;
+        Bars((0..PARTS).filter(|&part| pool.is_far_from(middle(part))).map(|part| 1 << part).sum())
+    }
+
     /// Of so many `partitions` in all.
     pub fn cover(self, partition: usize, partitions: usize) -> bool {
         let mut parts = partition * PARTS / partitions..((partition + 1) * PARTS).div_ceil(partitions);

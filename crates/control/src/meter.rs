@@ -6,6 +6,7 @@ use std::time::Duration;
 use tenure_host::{Instant, now, time_behind, time_busy, time_running};
 use tenure_pool::{PartitionId, Pool};
 
+use crate::bars::Bars;
 use crate::board::cell::REPORT_BYTES;
 use crate::board::report::{Effort, LEAST_HOT_RATE, LIST_LIMIT, Limit, Rate, Report, Visits};
 use crate::holder::Holder;
@@ -190,6 +191,7 @@ impl Meter {
         let Meter { gauges, traffic, behind, busy, running, delays, .. } = self;
         let report = &mut *shared.heartbeat.report.borrow_mut();
         report.bars = holder.bars();
+        report.far = Bars::of_far_partitions(&shared.pool);
         let counts_pool_work = shared.log.view().plan.counts_pool_work;
         let rate = |PartitionGauges { partition, requests, pool_work }: &_| {
             (*partition, requests.per_second + if counts_pool_work { pool_work.per_second } else { 0.0 })

@@ -23,11 +23,14 @@ pub enum Sharing {
 struct Site {
     host: u64,
     zone: u64,
+    domain: u32,
     is_active: bool,
 }
 
 pub(crate) struct Domains {
     sites: BTreeMap<MemberId, Site>,
+    /// By [`zones_by_spelling`].
+    zones: BTreeMap<u32, u32>,
     /// Among the members that take new segments.
     spans_hosts: bool,
     spans_zones: bool,
@@ -75,13 +78,13 @@ impl Domains {
             let is_named = !hosts.contains(&entry.domain) && (is_ring_named || !is_in_ring(id));
             let host = host_of(&entry.address);
             let zone = if is_named { zones[&entry.domain].into() } else { host };
-            (id, Site { host, zone, is_active: entry.stage == Stage::Active })
+            (id, Site { host, zone, domain: zones[&entry.domain], is_active: entry.stage == Stage::Active })
         };
         let sites = BTreeMap::from_iter(directory.iter().map(site));
         let spans = |place: fn(&Site) -> u64| {
             BTreeSet::from_iter(sites.values().filter(|site| site.is_active).map(place)).len() > 1
         };
-        Domains { spans_hosts: spans(|site| site.host), spans_zones: spans(|site| site.zone), sites }
+        Domains { spans_hosts: spans(|site| site.host), spans_zones: spans(|site| site.zone), sites, zones }
     }
 
     #[inline]
@@ -99,6 +102,11 @@ impl Domains {
     /// Whether the member is in a zone that was named, and that tells it from some other member.
     pub fn has_named_zone(&self, member: MemberId) -> bool {
         self.spans_zones && self.sites[&member].zone != self.sites[&member].host
+    }
+
+    /// Whether the member is in the zone, or was first on the host, whose name has this hash.
+    pub fn is_in(&self, member: MemberId, domain: u32) -> bool {
+        self.zones.get(&domain) == Some(&self.sites[&member].domain)
     }
 
     /// Up to `count` of `members`, each the first that shares least with those chosen before it.

@@ -24,6 +24,7 @@ mod member;
 mod membership;
 mod migration;
 mod name;
+mod nearness;
 mod notice;
 mod open;
 mod options;

@@ -30,6 +30,8 @@ pub(crate) struct Member {
     pub seat_pages: RefCell<Vec<u32>>,
     /// When it was last tried.
     pub is_port_closed: Cell<bool>,
+    /// C25: it is in another zone than this worker.
+    pub is_far: Cell<bool>,
     pub is_lagging: Cell<bool>,
     pub is_slow: Cell<bool>,
     /// When it was last found to have kept its request link waiting.
@@ -60,6 +62,7 @@ impl Member {
             superblock_stamp: Cell::default(),
             seat_pages: RefCell::default(),
             is_port_closed: Cell::default(),
+            is_far: Cell::default(),
             is_lagging: Cell::default(),
             is_slow: Cell::default(),
             overdue_at: Cell::default(),

@@ -60,6 +60,8 @@ pub(crate) struct Shared {
     pub usual_sync: Cell<Option<Duration>>,
     pub repair_wanted_until: Cell<Option<Instant>>,
     pub reading_request: Cell<u64>,
+    /// Of this worker's zone, if it has been told that.
+    pub own_domain: Cell<Option<u32>>,
     pub is_evening_asked: Cell<bool>,
 }
 
@@ -92,6 +94,7 @@ impl Pool {
             usual_sync: Cell::default(),
             repair_wanted_until: Cell::default(),
             reading_request: Cell::default(),
+            own_domain: Cell::default(),
             is_evening_asked: Cell::default(),
         }))
     }
@@ -265,7 +268,11 @@ impl Pool {
     }
 
     pub(crate) fn placement(&self) -> RefMut<'_, Placement> {
-        let place = || Placement::new(&self.0.layout, &self.directory());
+        let place = || {
+            let placement = Placement::new(&self.0.layout, &self.directory());
+            self.mark_far_members(&placement.domains);
+            placement
+        };
         RefMut::map(self.0.placement.borrow_mut(), |placement| placement.get_or_insert_with(place))
     }
 

@@ -13,14 +13,20 @@ pub struct Drawbacks {
     /// M5: a request has waited long for it, and it has answered nothing since.
     pub(crate) is_stalled: bool,
     is_slow: bool,
+    is_far: bool,
     /// No frame for it is waiting to leave. A frame costs as much as thirty further verbs.
     needs_frame: bool,
 }
 
 impl Drawbacks {
     /// No member is better than one that has these.
-    pub const NONE: Drawbacks =
-        Drawbacks { health: Health::Sound, is_stalled: false, is_slow: false, needs_frame: false };
+    pub const NONE: Drawbacks = Drawbacks {
+        health: Health::Sound,
+        is_stalled: false,
+        is_slow: false,
+        is_far: false,
+        needs_frame: false,
+    };
 
     pub fn of_health_alone(self) -> Drawbacks {
         Drawbacks { health: self.health, ..Drawbacks::NONE }
@@ -41,6 +47,7 @@ impl Member {
             health: self.health(),
             is_stalled: link.as_ref().is_some_and(|link| self.is_stalled_on(link)),
             is_slow: self.is_slow.get(),
+            is_far: self.is_far.get(),
             needs_frame: !link.is_some_and(|link| link.is_filling_frame()),
         }
     }

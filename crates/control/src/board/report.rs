@@ -129,6 +129,8 @@ pub struct Report {
     /// M5: one that it avoids.
     pub slow_member: Option<u16>,
     pub bars: Bars,
+    /// C25: the slots that have no copy in its zone.
+    pub far: Bars,
 }
 
 impl Report {
@@ -156,6 +158,7 @@ impl Report {
             promptness: None,
             slow_member: None,
             bars: Bars::default(),
+            far: Bars::default(),
         }
     }
 

@@ -22,6 +22,9 @@ pub struct Args {
     listen: String,
     #[command(flatten)]
     pool: PoolArgs,
+    /// This node's zone, as `init --zones` named it. It then reads the copies there, and is given partitions that have one
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
     /// The memory for values and pointers, over all threads
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = flags::size)]
     cache: u64,
@@ -132,6 +135,7 @@ fn configure(args: &Args) -> Result<Config> {
     Ok(Config {
         advertise,
         advertise_is_indirect,
+        zone: args.zone.clone(),
         wanted_pool: exposure::wanted_pool(args.client_ports(), args.pool.wanted())?,
         secrets,
         passwords,

@@ -51,6 +51,7 @@ pub struct Assignments {
     traffic: Traffic,
     prices: Prices,
     bars: BTreeMap<CellId, Bars>,
+    far: BTreeMap<CellId, Bars>,
     taken_over_at: Option<Instant>,
     /// When the balancer will have its way, if it wants to relieve a worker.
     revise_at: Option<Instant>,
@@ -74,6 +75,7 @@ impl Assignments {
             untold: None,
             traffic: Traffic::default(),
             bars: BTreeMap::new(),
+            far: BTreeMap::new(),
             prices: Prices::default(),
             taken_over_at: None,
             revise_at: None,
@@ -155,6 +157,7 @@ impl Assignments {
     ) {
         self.traffic.note_reports(reports.clone(), now);
         self.bars = reports.clone().map(|(cell, report)| (cell, report.bars)).collect();
+        self.far = reports.clone().map(|(cell, report)| (cell, report.far)).collect();
         let scale = common_scale(reports.clone().map(|(_, report)| report));
         self.prices.note_reports(reports.clone(), |report| report.sum_of_rates() * scale(report), now);
         let mut other_rates = Vec::new();
@@ -234,6 +237,7 @@ impl Assignments {
         )
         .with_noise(DEVIATIONS * (2.0 * mean).sqrt())
         .with_bars(receivers.iter().map(|cell| self.bars.get(cell).copied().unwrap_or_default()).collect())
+        .with_far(receivers.iter().map(|cell| self.far.get(cell).copied().unwrap_or_default()).collect())
         .with_saturated(saturated);
         let short = BTreeSet::from_iter(self.traffic.short().filter_map(|cell| fleet.bin(cell)));
         if levelling.is_none() {

@@ -6,6 +6,7 @@
 //! loads, and, if nothing else had to move, merge small runs into their neighbours. M6: a bin gets a partition
 //! that is [barred](crate::bars) there only if all bins have that bar, or the loads cannot be levelled otherwise.
 
+mod nearness;
 mod spread;
 #[cfg(test)]
 mod tests;
@@ -74,6 +75,7 @@ pub struct Balancer {
     givers: Option<BTreeSet<Bin>>,
     /// By bin. Empty once they are no longer heeded.
     bars: Vec<Bars>,
+    far: Vec<Bars>,
     is_urgent: bool,
     /// Heavy partitions forced on a bin in this pass, which it must not pass back.
     forced: BTreeSet<usize>,
@@ -108,6 +110,7 @@ impl Balancer {
             saturated: BTreeSet::new(),
             givers: None,
             bars: Vec::new(),
+            far: Vec::new(),
             is_urgent: false,
             forced: BTreeSet::new(),
             levelling_steps_left: 8 * bins + 32,
@@ -139,7 +142,7 @@ impl Balancer {
 
     /// Places one chunk. False once the pass is over.
     pub fn step(&mut self) -> bool {
-        if self.house() || self.level() || self.level_despite_bars() {
+        if self.house() || self.level() || self.level_despite_bars() || self.exchange() {
             self.tidying_steps_left = 0;
             return true;
         }
