@@ -5,6 +5,7 @@ use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model};
 use tenure_model::freeing::{self, Freeing, INTACT};
+use tenure_model::moves::{self, Moves};
 use tenure_model::seats::{self, DURABLE, FRESH, Seats, Suspension};
 
 const SEATS: Seats = Seats {
@@ -126,6 +127,14 @@ fn every_rule_of_seats_is_needed() {
     assert_breaks(Seats { flaw: Some(IgnoresEpoch), restarts: 0, ..SEATS }, DURABLE);
     for flaw in [LeaseResumes, NoRevocation, ConfirmsOnOne, ConfirmsUntrusted] {
         assert_breaks(Seats { flaw: Some(flaw), ..SEATS }, FRESH);
+    }
+}
+
+#[test]
+fn a_seat_moves_safely_and_only_by_both_its_rules() {
+    assert_holds(Moves { flaw: None });
+    for flaw in [moves::Flaw::VotesEarly, moves::Flaw::PrimedVotes] {
+        assert_breaks(Moves { flaw: Some(flaw) }, DURABLE);
     }
 }
 

@@ -554,7 +554,7 @@ fn zones_that_an_earlier_release_took_for_two_are_noticed_and_mended() {
             let link = pool.link(member, Lane::Bulk).await.unwrap();
             for address in (1..=6).map(|entry| 256 * entry) {
                 let mut entry = link.read(address, 248).await.unwrap().to_vec();
-                assert_eq!(std::mem::take(&mut entry[242]), 1);
+                assert_eq!(std::mem::take(&mut entry[49]), 1);
                 entry.extend(checksum(&entry).to_le_bytes());
                 link.write(address, 256, entry.into()).await.unwrap();
             }
