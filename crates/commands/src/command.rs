@@ -18,7 +18,7 @@ pub enum Access {
 }
 
 /// The commands that concern the connection, the node or the cluster. Those with subcommands check them
-/// themselves. Only `Watch` and `Eval` have keys, though clients route `ClusterScan` by its cursor as if that were one.
+/// themselves. Only `Watch` and `Eval` have keys, though clients route by a cursor or a sharded channel as if that were one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ServerCommand {
     Asking,
@@ -32,11 +32,12 @@ pub enum ServerCommand {
     DbSize,
     Discard,
     Echo,
-    /// `EVAL`, `EVALSHA` and their read-only forms.
+    /// `EVAL`, `EVALSHA`, `FCALL` and their read-only forms.
     Eval,
     Exec,
     /// `FLUSHALL` and `FLUSHDB`.
     FlushAll,
+    Function,
     Hello,
     /// `TENURE.HOT`.
     Hot,
@@ -46,6 +47,9 @@ pub enum ServerCommand {
     /// `TENURE.PEER version challenge`.
     Peer,
     Ping,
+    /// `PUBLISH` and `SPUBLISH`.
+    Publish,
+    PubSub,
     Quit,
     RandomKey,
     /// `READONLY` and `READWRITE`.
@@ -61,7 +65,10 @@ pub enum ServerCommand {
     Snapshot,
     /// `TENURE.FEED slot id position`.
     Feed,
+    /// Of channels, patterns or sharded channels, as is `Unsubscribe`.
+    Subscribe,
     Time,
+    Unsubscribe,
     Unwatch,
     Wait,
     Watch,
@@ -100,6 +107,8 @@ pub struct Command {
     pub arity: i8,
     pub group: &'static str,
     pub summary: &'static str,
+    /// It may [wait](crate::Call::wait).
+    pub blocks: bool,
     pub(crate) keys: Keys,
     pub(crate) action: Action,
     pub(crate) uses: Uses,
@@ -108,6 +117,15 @@ pub struct Command {
 impl Command {
     pub(crate) const fn using(self, uses: Uses) -> Command {
         Command { uses, ..self }
+    }
+
+    pub(crate) const fn blocking(self) -> Command {
+        Command { blocks: true, ..self }
+    }
+
+    /// Some commands are routed by an argument that is no key.
+    pub(crate) fn has_stored_keys(&self) -> bool {
+        !matches!(self.group, "pubsub" | "cluster")
     }
 
     pub fn is_keyed(&self) -> bool {

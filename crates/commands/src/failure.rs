@@ -32,8 +32,6 @@ pub(crate) enum Failure {
     Hash(#[from] UnreadableHash),
     #[error(transparent)]
     Collection(#[from] tenure_collections::Error),
-    #[error("ERR there is nothing to take yet, and this release cannot wait for it; poll instead")]
-    WouldWait,
     #[error("ERR {0}")]
     Other(&'static str),
     /// With its code.

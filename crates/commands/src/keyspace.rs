@@ -1,6 +1,7 @@
 use bytes::{Bytes, BytesMut};
 use tenure_collections::{Pages, Update};
 
+use crate::Messenger;
 use crate::kinds::FADING_HASH;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +60,10 @@ pub trait Keyspace {
     /// ask again when it goes on.
     fn reach(&mut self, _name: &[u8]) -> Option<usize> {
         unreachable!("only a script reaches for keys")
+    }
+    /// `None` if nobody can be listening.
+    fn messenger(&self) -> Option<&dyn Messenger> {
+        None
     }
     /// Asked between the steps of a [`Sequence`](crate::Sequence), which is about to hold this many bytes.
     fn must_stop(&mut self, _held_bytes: usize) -> bool {

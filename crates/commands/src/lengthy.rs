@@ -15,6 +15,7 @@ use elsa::FrozenMap;
 use tenure_collections::{Error, PageId, Pages, Shape, Update};
 use tenure_resp::{Protocol, Reply};
 
+use crate::events::Left;
 use crate::{Call, Entry, Keyspace, Scope};
 
 /// Pages that stay untouched cost nothing.
@@ -98,7 +99,13 @@ impl Lengthy {
     }
 
     /// Returns the bytes that it holds, or `None` once its changes are made and its reply is written.
-    pub fn step(&mut self, keys: &mut impl Keyspace, first: usize, reply: &mut Reply<'_>) -> Option<usize> {
+    pub fn step(
+        &mut self,
+        keys: &mut impl Keyspace,
+        first: usize,
+        mut changes: Option<&mut Vec<(usize, Left)>>,
+        reply: &mut Reply<'_>,
+    ) -> Option<usize> {
         let mut answer = Answer::Number(0);
         while !self.handler.done() {
             answer = match self.handler.resume(answer) {
@@ -119,15 +126,15 @@ impl Lengthy {
                 }
                 CoroutineResult::Return(ended) => {
                     self.unwritten = ended.reply;
+                    let keys = &mut Scope::new(keys, first);
+                    keys.changes = changes.take();
                     for (key, change) in ended.changes {
                         match change {
-                            Change::Put(kind, deadline_ms, value) => {
-                                keys.put(first + key, kind, deadline_ms, value)
-                            }
+                            Change::Put(kind, deadline_ms, value) => keys.put(key, kind, deadline_ms, value),
                             Change::PutCollection(kind, deadline_ms, update) => {
-                                keys.put_collection(first + key, kind, deadline_ms, update)
+                                keys.put_collection(key, kind, deadline_ms, update)
                             }
-                            Change::Delete => keys.delete(first + key),
+                            Change::Delete => keys.delete(key),
                         }
                     }
                     break;

@@ -13,8 +13,10 @@
 mod call;
 mod collection;
 mod command;
+mod database;
 mod describe;
 mod double;
+mod events;
 mod exported;
 mod failure;
 mod float;
@@ -26,16 +28,20 @@ mod keyspace;
 mod kinds;
 mod lengthy;
 mod lookup;
+mod message;
 mod scope;
 mod sequence;
 mod stateless;
 mod stored;
 mod table;
+mod waiting;
 
 pub use call::{Call, Rejection, quote};
 pub use command::{Access, Command, ServerCommand};
+pub use database::{Database, plain_name};
 pub use describe::describe_commands;
 pub use double::double_text;
+pub use events::{Events, key_of_events};
 pub use exported::rebuild;
 pub use glob::{Pattern, PatternTooLong};
 pub use imported::{encode_hash, encode_whole, whole_read};
@@ -47,7 +53,9 @@ pub use kinds::{
     may_have_field_deadlines, type_named, type_of,
 };
 pub use lookup::{commands, find_command};
+pub use message::{Message, Messenger};
 use scope::Scope;
 pub use sequence::{Sequence, Stopped};
-pub use stateless::{answer_stateless, answer_time, answer_wait};
+pub use stateless::{OTHER_DATABASE, answer_stateless, answer_time, answer_wait};
 pub use tenure_collections::{Pages, Update};
+pub use waiting::{WOULD_WAIT, Wait, Want};

@@ -7,7 +7,8 @@ use bytes::{Bytes, BytesMut};
 use tenure_collections::{Error, PageId, Pages, Shape, Update};
 use tenure_resp::Reply;
 
-use crate::{Entry, Keyspace, STRING};
+use crate::events::Left;
+use crate::{Entry, Keyspace, Messenger, STRING};
 
 /// The work between two pauses, in bytes read or written. It takes about a millisecond at most.
 const STEP_EFFORT: usize = 256 << 10;
@@ -28,6 +29,8 @@ pub(crate) struct Scope<'a> {
     pub pause: Option<&'a dyn Fn(usize) -> bool>,
     /// What [`Self::random`] gives. A call that is run again for a page keeps it, or it would favour loaded pages.
     pub random: Cell<Option<u64>>,
+    /// Each key that it changes, if events are wanted.
+    pub changes: Option<&'a mut Vec<(usize, Left)>>,
     has_missed: Cell<bool>,
     is_counting: bool,
     effort: Cell<usize>,
@@ -44,6 +47,7 @@ impl<'a> Scope<'a> {
             is_alone: false,
             pause: None,
             random: None.into(),
+            changes: None,
             has_missed: false.into(),
             is_counting: true,
             effort: 0.into(),
@@ -98,6 +102,7 @@ impl<'a> Scope<'a> {
     }
 
     pub fn put_collection(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, update: Update) {
+        self.note(key, Left::until(deadline_ms));
         self.keys.put_collection(self.first + key, kind, deadline_ms, update);
     }
 
@@ -134,11 +139,24 @@ impl<'a> Scope<'a> {
 
     #[inline]
     pub fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
+        self.note(key, Left::until(deadline_ms));
         self.keys.put(self.first + key, kind, deadline_ms, value);
     }
 
     pub fn delete(&mut self, key: usize) {
+        self.note(key, Left::Nothing);
         self.keys.delete(self.first + key);
+    }
+
+    #[inline]
+    fn note(&mut self, key: usize, left: Left) {
+        if let Some(changes) = &mut self.changes {
+            changes.push((key, left));
+        }
+    }
+
+    pub fn messenger(&self) -> Option<&dyn Messenger> {
+        self.keys.messenger()
     }
 
     pub fn version(&self, key: usize) -> u128 {

@@ -2,6 +2,7 @@
 
 use tenure_resp::Reply;
 
+use crate::events::{Left, announce};
 use crate::lengthy::Lengthy;
 use crate::scope::{Scope, Unwritten};
 use crate::{Call, Keyspace};
@@ -28,6 +29,8 @@ pub struct Sequence {
     lengthy: Option<Box<Lengthy>>,
     tries: Tries,
     is_alone: bool,
+    /// What the call has changed, if events are wanted.
+    changes: Option<Vec<(usize, Left)>>,
 }
 
 impl Sequence {
@@ -45,10 +48,15 @@ impl Sequence {
                 break;
             }
         }
-        while let Some(held_bytes) = self.lengthy.as_mut().and_then(|call| call.step(keys, first, reply)) {
+        while let Some(held_bytes) =
+            self.lengthy.as_mut().and_then(|call| call.step(keys, first, self.changes.as_mut(), reply))
+        {
             check(keys, reply.position().saturating_add(held_bytes))?;
         }
         self.lengthy = None;
+        if let Some((changes, messenger)) = self.changes.take().zip(keys.messenger()) {
+            announce(call, &changes, messenger);
+        }
         while self.unwritten.as_mut().is_some_and(|unwritten| unwritten.write_next(keys, reply)) {
             check(keys, reply.position())?;
         }
@@ -75,7 +83,9 @@ impl Sequence {
         first: usize,
         reply: &mut Reply<'_>,
     ) -> bool {
+        self.changes = keys.messenger().is_some_and(|it| !it.events().are_none()).then(Vec::new);
         let mut scope = Scope::new(keys, first);
+        scope.changes = self.changes.as_mut();
         scope.is_alone = self.is_alone;
         let (start, Tries { count, random }) = (reply.position(), std::mem::take(&mut self.tries));
         scope.random.set(random);

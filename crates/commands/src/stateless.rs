@@ -1,7 +1,9 @@
 use tenure_resp::{Reply, Request, parse_integer};
 
 use crate::failure::Failure;
-use crate::{Rejection, ServerCommand};
+use crate::{Database, Rejection, ServerCommand};
+
+pub const OTHER_DATABASE: &str = "ERR a transaction or a script cannot select another database";
 
 impl ServerCommand {
     /// Whether its reply depends on nothing that a transaction or a script could change.
@@ -15,6 +17,7 @@ impl ServerCommand {
 pub fn answer_stateless(
     command: ServerCommand,
     request: &Request,
+    database: Database,
     now_ms: impl FnOnce() -> u64,
     reply: &mut Reply<'_>,
 ) {
@@ -22,10 +25,10 @@ pub fn answer_stateless(
         (ServerCommand::Ping, 1) => reply.raw(b"+PONG\r\n"),
         (ServerCommand::Ping | ServerCommand::Echo, 2) => reply.bulk(request.argument(1)),
         (ServerCommand::Ping, _) => reply.error(Rejection::WrongArity("ping")),
-        (ServerCommand::Select, _) => match parse_integer(request.argument(1)) {
-            Some(0) => reply.ok(),
-            Some(_) => reply.error("ERR DB index is out of range"),
-            None => reply.error(Failure::NotAnInteger),
+        (ServerCommand::Select, _) => match Database::parse(request.argument(1)) {
+            Ok(chosen) if chosen == database => reply.ok(),
+            Ok(_) => reply.error(OTHER_DATABASE),
+            Err(error) => reply.error(error),
         },
         (ServerCommand::Time, _) => answer_time(now_ms(), reply),
         _ => reply.ok(),

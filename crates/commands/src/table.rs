@@ -17,7 +17,7 @@ use crate::keyed::{
     bitfield, bitmap, counter, dump, expire, generic, geo, hyperloglog, lcs, object, parts, set, sets, sort,
     stream, string,
 };
-use crate::{Command, ServerCommand as Server};
+use crate::{Command, ServerCommand as Server, message};
 
 const fn keyed(
     group: &'static str,
@@ -28,7 +28,16 @@ const fn keyed(
     handler: Handler,
     summary: &'static str,
 ) -> Command {
-    Command { name, arity, group, summary, keys, action: Action::Keyed(access, handler), uses: Uses::Value }
+    Command {
+        name,
+        arity,
+        group,
+        summary,
+        blocks: false,
+        keys,
+        action: Action::Keyed(access, handler),
+        uses: Uses::Value,
+    }
 }
 
 /// A keyed command whose work depends on its keys' values.
@@ -45,7 +54,16 @@ const fn counted(
 }
 
 const fn container(group: &'static str, name: &'static str, summary: &'static str) -> Command {
-    Command { name, arity: -2, group, summary, keys: Keys::None, action: Action::Container, uses: Presence }
+    Command {
+        name,
+        arity: -2,
+        group,
+        summary,
+        blocks: false,
+        keys: Keys::None,
+        action: Action::Container,
+        uses: Presence,
+    }
 }
 
 const fn server(
@@ -62,14 +80,19 @@ const fn server(
         _ => Keys::None,
     };
     let uses = if matches!(which, Server::Eval) { Uses::Value } else { Presence };
-    Command { name, arity, group, summary, keys, action: Action::Server(which), uses }
+    Command { name, arity, group, summary, blocks: false, keys, action: Action::Server(which), uses }
+}
+
+/// Clients route it by its channels.
+const fn sharded(name: &'static str, arity: i8, keys: Keys, which: Server, summary: &'static str) -> Command {
+    Command { keys, ..server("pubsub", name, arity, which, summary) }
 }
 
 /// `GET` and `SET` must stay first: [`find_command`](crate::find_command) tries them before anything else.
 #[rustfmt::skip]
 pub(crate) const ROWS: &[Command] = &[
     keyed("string", "get", 2, First, Read, string::get, "Read a string"),
-    Command { name: "set", arity: -3, group: "string", summary: "Write a string, optionally on a condition", keys: First, action: Action::Set, uses: Uses::Value },
+    Command { name: "set", arity: -3, group: "string", summary: "Write a string, optionally on a condition", blocks: false, keys: First, action: Action::Set, uses: Uses::Value },
     keyed("string", "mget", -2, All, Read, string::mget, "Read several strings at one instant").using(ValueAmplified),
     keyed("string", "mset", -3, Pairs, Overwrite, set::mset, "Write several strings atomically").using(Presence),
     keyed("string", "msetnx", -3, Pairs, Update, set::msetnx, "Write several strings if none of the keys exists").using(Presence),
@@ -153,9 +176,9 @@ pub(crate) const ROWS: &[Command] = &[
     counted("sorted-set", "zpopmin", -2, First, Update, sorted::write::zpop::<LOWEST>, "Take the lowest members"),
     counted("sorted-set", "zpopmax", -2, First, Update, sorted::write::zpop::<HIGHEST>, "Take the highest members"),
     counted("sorted-set", "zmpop", -4, Counted(1), Update, sorted::write::zmpop::<false>, "Take members from the first set that has any"),
-    counted("sorted-set", "bzpopmin", -3, AllButLast, Update, sorted::write::bzpop::<LOWEST>, "Take the lowest member of the first set that has any"),
-    counted("sorted-set", "bzpopmax", -3, AllButLast, Update, sorted::write::bzpop::<HIGHEST>, "Take the highest member of the first set that has any"),
-    counted("sorted-set", "bzmpop", -5, Counted(2), Update, sorted::write::zmpop::<true>, "Take members from the first set that has any"),
+    counted("sorted-set", "bzpopmin", -3, AllButLast, Update, sorted::write::bzpop::<LOWEST>, "Take the lowest member of the first set that has any").blocking(),
+    counted("sorted-set", "bzpopmax", -3, AllButLast, Update, sorted::write::bzpop::<HIGHEST>, "Take the highest member of the first set that has any").blocking(),
+    counted("sorted-set", "bzmpop", -5, Counted(2), Update, sorted::write::zmpop::<true>, "Take members from the first set that has any").blocking(),
     counted("sorted-set", "zcard", 2, First, Read, sorted::read::zcard, "Count the members"),
     counted("sorted-set", "zscore", 3, First, Read, sorted::read::zscore, "Read a member's score"),
     counted("sorted-set", "zmscore", -3, First, Read, sorted::read::zmscore, "Read several members' scores"),
@@ -221,11 +244,11 @@ pub(crate) const ROWS: &[Command] = &[
     counted("list", "lmpop", -4, Counted(1), Update, ends::lmpop::<false>, "Take elements from the first list that has any"),
     counted("list", "lmove", 5, FirstTwo, Update, ends::lmove, "Move an element from an end of one list to an end of another"),
     counted("list", "rpoplpush", 3, FirstTwo, Update, ends::rpoplpush, "Move a list's last element to the start of another"),
-    counted("list", "blpop", -3, AllButLast, Update, ends::bpop::<LEFT>, "Take the first element of the first list that has any"),
-    counted("list", "brpop", -3, AllButLast, Update, ends::bpop::<RIGHT>, "Take the last element of the first list that has any"),
-    counted("list", "blmpop", -5, Counted(2), Update, ends::lmpop::<true>, "Take elements from the first list that has any"),
-    counted("list", "blmove", 6, FirstTwo, Update, ends::lmove, "Move an element from an end of one list to an end of another"),
-    counted("list", "brpoplpush", 4, FirstTwo, Update, ends::rpoplpush, "Move a list's last element to the start of another"),
+    counted("list", "blpop", -3, AllButLast, Update, ends::bpop::<LEFT>, "Take the first element of the first list that has any").blocking(),
+    counted("list", "brpop", -3, AllButLast, Update, ends::bpop::<RIGHT>, "Take the last element of the first list that has any").blocking(),
+    counted("list", "blmpop", -5, Counted(2), Update, ends::lmpop::<true>, "Take elements from the first list that has any").blocking(),
+    counted("list", "blmove", 6, FirstTwo, Update, ends::lmove, "Move an element from an end of one list to an end of another").blocking(),
+    counted("list", "brpoplpush", 4, FirstTwo, Update, ends::rpoplpush, "Move a list's last element to the start of another").blocking(),
     counted("list", "llen", 2, First, Read, list::read::llen, "Count the elements"),
     counted("list", "lindex", 3, First, Read, list::read::lindex, "Read an element"),
     counted("list", "lrange", 4, First, Read, list::read::lrange, "Read a range of elements"),
@@ -242,8 +265,8 @@ pub(crate) const ROWS: &[Command] = &[
     counted("stream", "xlen", 2, First, Read, stream::read::xlen, "Count the entries"),
     counted("stream", "xrange", -4, First, Read, stream::read::xrange::<false>, "Read a range of entries"),
     counted("stream", "xrevrange", -4, First, Read, stream::read::xrange::<true>, "Read a range of entries, backwards"),
-    counted("stream", "xread", -4, Streams, Read, stream::read::xread::<false>, "Read the entries after an id, in several streams"),
-    counted("stream", "xreadgroup", -7, Streams, Update, stream::read::xread::<true>, "Read new or pending entries as a group's consumer"),
+    counted("stream", "xread", -4, Streams, Read, stream::read::xread::<false>, "Read the entries after an id, in several streams").blocking(),
+    counted("stream", "xreadgroup", -7, Streams, Update, stream::read::xread::<true>, "Read new or pending entries as a group's consumer").blocking(),
     counted("stream", "xack", -4, First, Update, stream::claim::xack, "Acknowledge pending entries"),
     counted("stream", "xpending", -3, First, Read, stream::claim::xpending, "List a group's pending entries"),
     counted("stream", "xclaim", -6, First, Update, stream::claim::xclaim, "Take over pending entries"),
@@ -294,7 +317,20 @@ pub(crate) const ROWS: &[Command] = &[
     server("scripting", "eval_ro", -3, Server::Eval, "Run a Lua script that only reads"),
     server("scripting", "evalsha", -3, Server::Eval, "Run a script that this node knows by its digest"),
     server("scripting", "evalsha_ro", -3, Server::Eval, "Run a known script that only reads"),
+    server("scripting", "fcall", -3, Server::Eval, "Run a library's function atomically, within one slot"),
+    server("scripting", "fcall_ro", -3, Server::Eval, "Run a function that only reads"),
+    server("scripting", "function", -2, Server::Function, "Load, list or delete the cluster's libraries"),
     server("scripting", "script", -2, Server::Script, "Load, look up or forget this node's scripts"),
+    server("pubsub", "publish", 3, Server::Publish, "Send a message to a channel's subscribers"),
+    server("pubsub", "subscribe", -2, Server::Subscribe, "Listen to channels"),
+    server("pubsub", "psubscribe", -2, Server::Subscribe, "Listen to the channels that match patterns"),
+    server("pubsub", "unsubscribe", -1, Server::Unsubscribe, "Stop listening to channels"),
+    server("pubsub", "punsubscribe", -1, Server::Unsubscribe, "Stop listening by patterns"),
+    server("pubsub", "pubsub", -2, Server::PubSub, "List channels, or count their subscribers"),
+    sharded("spublish", 3, First, Server::Publish, "Send a message to a sharded channel's subscribers"),
+    sharded("ssubscribe", -2, All, Server::Subscribe, "Listen to sharded channels"),
+    sharded("sunsubscribe", -1, All, Server::Unsubscribe, "Stop listening to sharded channels"),
+    keyed("pubsub", "tenure.publish", -3, First, Overwrite, message::publish, "Used between nodes, to deliver a message"),
     server("connection", "auth", -2, Server::Auth, "Log in"),
     server("connection", "client", -2, Server::Client, "Name this connection, or list or close this node's"),
     server("connection", "echo", 2, Server::Echo, "Send a message back"),
@@ -302,7 +338,7 @@ pub(crate) const ROWS: &[Command] = &[
     server("connection", "ping", -1, Server::Ping, "Check the connection"),
     server("connection", "quit", -1, Server::Quit, "Close the connection"),
     server("connection", "reset", 1, Server::Reset, "Make the connection as new"),
-    server("connection", "select", 2, Server::Select, "Choose database 0, the only one"),
+    server("connection", "select", 2, Server::Select, "Choose a database"),
     server("cluster", "asking", 1, Server::Asking, "Accepted; no effect"),
     server("cluster", "cluster", -2, Server::Cluster, "Describe the nodes and their slots"),
     server("cluster", "clusterscan", -2, Server::ClusterScan, "List the whole cluster's keys, a page at a time"),

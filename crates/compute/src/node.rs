@@ -12,6 +12,7 @@ use tenure_control::{AddressTooLong, Control, Identity, ProcessId};
 use tenure_front::metrics::Reading;
 use tenure_front::{Backend, Credentials, Front, Heat, Operation};
 use tenure_host::{Instant, Stream, sleep, spawn, timeout};
+use tenure_orders::news::{News, WantedEvents};
 use tenure_orders::{Answer, Answered, Layout, NodeId, Order, PartitionId, handshake, login};
 use tenure_owner::{Neighbour, Owner, Trust};
 use tenure_pool::{Leases, Pool};
@@ -93,6 +94,10 @@ impl Neighbour for OwnFront {
         tenure_front::settle_batch(&self.get(), batch);
     }
 
+    fn hear(&self, news: News) {
+        tenure_front::hear(&self.get(), None, news);
+    }
+
     fn map_life(&self) -> Duration {
         self.get().map_life()
     }
@@ -122,6 +127,10 @@ impl Backend for Node {
 
     fn note_draining(&self, bytes: usize) {
         self.owner.note_draining(bytes);
+    }
+
+    fn want_events(&self, wanted: WantedEvents) {
+        self.owner.want_events(wanted);
     }
 
     fn admit_peer(

@@ -114,7 +114,7 @@ fn is_unspecified(command: &[String], valkey: &mut impl Server, is_in_transactio
 }
 
 fn would_wait(ours: &Value, theirs: &Value) -> bool {
-    matches!((ours, theirs), (Value::Error(text), Value::Null) if text.starts_with(b"ERR there is nothing to take"))
+    matches!((ours, theirs), (Value::Error(text), Value::Null) if text.starts_with(b"WOULDWAIT"))
 }
 
 /// Puts back what Valkey chose, and takes what Tenure chose, which must be distinct members.

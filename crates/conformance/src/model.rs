@@ -77,7 +77,9 @@ impl Model {
                     let mut sequence = Sequence::default();
                     while sequence.run_alone(&call, &mut keys, &mut reply).is_err() {}
                 }
-                assert!(!keys.changed || output[0] != b'-', "{:?} failed after a change", call.request());
+                let has_failed =
+                    output[0] == b'-' && !output.starts_with(tenure_commands::WOULD_WAIT.as_bytes());
+                assert!(!keys.changed || !has_failed, "{:?} failed after a change", call.request());
             }
         }
         assert!(!self.pages.has_missed(), "a command went on without a page");

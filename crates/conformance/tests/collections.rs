@@ -166,10 +166,10 @@ fn an_approximate_trim_keeps_at_least_what_was_asked() {
 }
 
 #[test]
-fn a_blocking_command_says_that_it_cannot_wait() {
+fn a_blocking_command_tells_its_front_that_it_would_wait() {
     let mut model = roomy_model();
     for command in ["BLPOP a b 0", "BZPOPMIN a 1", "BLMOVE a b LEFT LEFT 0", "XREAD BLOCK 0 STREAMS a $"] {
-        assert!(error_of(model.say(command)).contains("cannot wait"), "{command}");
+        assert!(error_of(model.say(command)).contains("WOULDWAIT"), "{command}");
     }
 }
 

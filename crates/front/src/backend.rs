@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::LocalBoxFuture;
 use tenure_host::{Instant, Stream};
+use tenure_orders::news::WantedEvents;
 use tenure_orders::{NodeId, PartitionId};
 use tenure_resp::Request;
 
@@ -20,6 +21,8 @@ pub trait Backend {
     fn bytes(&self) -> usize;
     /// The bytes of replies that clients are reading. It should make no more while those are many.
     fn note_draining(&self, bytes: usize);
+    /// For its own owner, if it has one. Any news comes through [`hear`](crate::hear).
+    fn want_events(&self, _wanted: WantedEvents) {}
     /// Serves a caller that has sent this hello, if it proves to be a node, or is a gateway that has logged in. Ends with the handshake, and says which.
     fn admit_peer(
         &self,

@@ -9,6 +9,7 @@
 //! | `serving` | Accepts connections, reads their requests and writes their replies |
 //! | `commands`, `metrics` | Answers a request about the node; redirects one that has keys, or admits it as an operation |
 //! | `forward` | Carries channels to other nodes' owners |
+//! | `news` | Publishes messages, and has owners tell of those and of awaited keys |
 //! | `routing` | Gives an operation to the backend or to a channel, or holds it until its partition is served |
 //! | `replies` | Puts its answer in its connection's queue, which the layer that owns the socket empties |
 //! | `state` | The [`Front`] itself, for all the layers above |
@@ -27,6 +28,7 @@ mod heat;
 mod latency;
 mod leaving;
 pub mod metrics;
+mod news;
 mod operation;
 mod replies;
 mod routing;
@@ -43,6 +45,7 @@ pub use config::{Config, Credentials};
 pub use forward::note_replaced;
 pub use heat::Heat;
 pub use leaving::{LONGEST_LINGER, linger};
+pub use news::hear;
 pub use operation::Operation;
 pub use replies::settle_batch;
 pub use routing::{follow_presences, follow_routes, relay};
@@ -55,6 +58,7 @@ pub fn start(config: Config, routes: Routes, heat: Rc<Heat>, backend: Rc<dyn Bac
     let front = Rc::new(Front::new(config, routes, heat, backend));
     serving::start(&front);
     routing::start(&front);
+    news::start(&front);
     forward::start(&front);
     front
 }

@@ -13,6 +13,7 @@ pub mod gauge;
 pub mod handshake;
 pub mod link;
 pub mod login;
+pub mod news;
 mod order;
 mod routes;
 mod scratch;
@@ -22,7 +23,7 @@ mod work;
 
 pub use escort::{Escorted, Trailer};
 pub use failure::Failure;
-pub use order::{Answer, Answered, Made, Order, Ordered, Sending};
+pub use order::{Answer, Answered, Made, Messages, Order, Ordered, Sending};
 pub use routes::{Layout, Lister, Node, NodeId, PartitionId, Placement, Route, Routes};
 pub use scratch::Scratch;
 pub use script_changes::{ScriptChanges, keep_script};

@@ -1,7 +1,7 @@
 //! One order, and its answer.
 
 use bytes::Bytes;
-use tenure_commands::Access;
+use tenure_commands::{Access, Message};
 use tenure_resp::Protocol;
 
 use crate::{PartitionId, Work};
@@ -70,6 +70,17 @@ pub struct Made {
     pub long_value: Option<Box<Bytes>>,
     /// What the owner counts for it.
     pub counted_bytes: u32,
+    pub messages: Option<Box<Messages>>,
+}
+
+/// Those of one execution.
+#[derive(Default)]
+pub struct Messages {
+    /// For the partition's listeners, once the execution is saved.
+    pub to_post: Vec<Message>,
+    /// For the end of the reply.
+    pub to_pass_back: Vec<Message>,
+    pub bytes: usize,
 }
 
 /// An order of the owner's own node, which carries what its front needs to know when it is handed back.

@@ -6,6 +6,8 @@ use tenure_commands::{Call, ServerCommand};
 use tenure_resp::{Protocol, Reply};
 use tenure_scripts::{Library, Precompiled};
 
+use crate::Transaction;
+
 pub struct ScriptChanges {
     pub calls: Vec<Call>,
     pub precompiled: Precompiled,
@@ -13,7 +15,7 @@ pub struct ScriptChanges {
 
 impl ScriptChanges {
     pub fn apply_if_committed(&self, reply: &[u8], library: &Library) {
-        if !reply.starts_with(b"*") || reply.starts_with(b"*-1") {
+        if !Transaction::has_committed(reply) {
             return;
         }
         for call in &self.calls {

@@ -26,6 +26,7 @@ use tenure_resp::{Parser, Protocol, SLOT_COUNT};
 use tenure_scripts::{Eval, Source};
 use tenure_verbs::Versions;
 
+use crate::news::{Listening, News, WantedEvents};
 use crate::{Answer, Escorted, Layout, Listing, Order, Question, Sending, Step, Transaction, Work};
 
 pub const SPOKEN: Versions = Versions { oldest: 4, newest: 4 };
@@ -46,13 +47,16 @@ const SNAPSHOT: u8 = 6;
 const EVAL: u8 = 7;
 const MAP_LIFE: u8 = 8;
 const FEED: u8 = 24;
+const LISTENING: u8 = 9;
 const ESCORTED: u8 = 32;
 const REPLACED: u8 = 64;
 const OPENING: u8 = 65;
 const TAKEN: u8 = 66;
 const WORD: u8 = 67;
+const EVENTS: u8 = 68;
 const STATE: u8 = 96;
 const DOUBT: u8 = 97;
+const NEWS: u8 = 98;
 const REPLY: u8 = 128;
 const REFUSED: u8 = 129;
 const RETURNED: u8 = 130;
@@ -80,6 +84,8 @@ pub enum Notice {
     Word { is_wanted: bool },
     /// The front's routes count the owner's node dead.
     Replaced { plan_version: u64 },
+    /// The front has subscribers that events may be for (S38).
+    Events(WantedEvents),
 }
 
 pub enum ToOwner {
@@ -99,6 +105,8 @@ pub enum ToFront {
     State { clock: Instant, arrivals: u64 },
     /// Asks whether this write's client is still there (S22).
     Doubt { id: u32 },
+    /// Ahead of any answer that was given later.
+    News(Box<News>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -159,6 +167,10 @@ pub fn put_notice(output: &mut BytesMut, notice: &Notice) {
             output.put_u64_le(plan_version);
             REPLACED
         }
+        Notice::Events(wanted) => {
+            wanted.put(output);
+            EVENTS
+        }
     });
 }
 
@@ -171,6 +183,13 @@ pub fn put_to_front<'a>(output: &mut BytesMut, message: &'a ToFront) -> &'a [u8]
             put_message(output, 0, |output| {
                 put_words(output, [clock.0, *arrivals]);
                 STATE
+            });
+            return &[];
+        }
+        ToFront::News(news) => {
+            put_message(output, 0, |output| {
+                news.put(output);
+                NEWS
             });
             return &[];
         }
@@ -198,10 +217,6 @@ fn put_words<const WORDS: usize>(output: &mut BytesMut, words: [u64; WORDS]) {
 }
 
 fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
-    let put_piece = |output: &mut BytesMut, piece: &[u8]| {
-        output.put_u32_le(piece.len() as u32);
-        output.put_slice(piece);
-    };
     let put_eval = |output: &mut BytesMut, eval: &Eval| {
         put_piece(output, eval.call.request().frame());
         output.put_u8(eval.source.is_ok().into());
@@ -272,6 +287,10 @@ fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
             output.put_u8(kind);
             ESCORTED
         }
+        Work::Listening(listening) => {
+            listening.put(output);
+            LISTENING
+        }
         Work::Listing(Listing::Count) => COUNT,
         Work::Listing(Listing::MapLife) => MAP_LIFE,
     }
@@ -330,6 +349,8 @@ pub fn decode_to_front(mut body: BytesMut) -> Result<ToFront, Malformed> {
             clock: Instant(body.try_get_u64_le()?),
             arrivals: body.try_get_u64_le()?,
         });
+    } else if kind == NEWS {
+        return News::take(body).map(|news| ToFront::News(Box::new(news)));
     }
     let id = body.try_get_u32_le()?;
     let answer = match kind {
@@ -355,6 +376,7 @@ pub fn decode_to_owner(mut body: BytesMut, layout: Layout) -> Result<ToOwner, Ma
         TAKEN => Notice::Taken { bytes: body.try_get_u64_le()?, answered_below: body.try_get_u64_le()? },
         WORD => Notice::Word { is_wanted: body.try_get_u8()? != 0 },
         REPLACED => Notice::Replaced { plan_version: body.try_get_u64_le()? },
+        EVENTS => Notice::Events(WantedEvents::take(&mut body)?),
         kind => return decode_order(kind, body, layout),
     }))
 }
@@ -434,6 +456,7 @@ fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
             }));
         }
         ESCORTED => Work::Escorted(decode_escorted(body)?),
+        LISTENING => return Listening::take(body).map(|listening| Work::Listening(Box::new(listening))),
         COUNT => return Ok(Work::Listing(Listing::Count)),
         MAP_LIFE => return Ok(Work::Listing(Listing::MapLife)),
         _ => return Err(Malformed),
@@ -470,7 +493,12 @@ fn take_eval(input: &mut BytesMut) -> Result<Box<Eval>, Malformed> {
     Ok(Box::new(Eval { call, source }))
 }
 
-fn take_piece(input: &mut BytesMut) -> Result<BytesMut, Malformed> {
+pub(crate) fn put_piece(output: &mut BytesMut, piece: &[u8]) {
+    output.put_u32_le(piece.len() as u32);
+    output.put_slice(piece);
+}
+
+pub(crate) fn take_piece(input: &mut BytesMut) -> Result<BytesMut, Malformed> {
     let length = input.try_get_u32_le()? as usize;
     if length <= input.len() { Ok(input.split_to(length)) } else { Err(Malformed) }
 }

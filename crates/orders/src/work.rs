@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tenure_commands::{Access, Call};
+use tenure_commands::{Access, Call, Message};
 use tenure_scripts::Eval;
 
 use crate::Escorted;
+use crate::news::Listening;
 use crate::script_changes::ScriptChanges;
 
 /// A key's version, as it is put in replies between nodes.
@@ -26,6 +27,7 @@ pub enum Work {
     Transaction(Arc<Transaction>),
     Eval(Box<Eval>),
     Listing(Listing),
+    Listening(Box<Listening>),
     Escorted(Box<Escorted>),
 }
 
@@ -92,8 +94,9 @@ impl Step {
 pub struct Transaction {
     pub watched: Vec<(Bytes, u128)>,
     pub steps: Vec<Step>,
-    /// Stays on the client's node.
+    /// These two stay on the client's node.
     pub script_changes: Option<ScriptChanges>,
+    pub messages: Vec<Message>,
     /// The watched keys, then each step's. Empty if it has no step with a key.
     keys: Vec<Bytes>,
     needs_values: Vec<bool>,
@@ -106,6 +109,10 @@ impl Transaction {
     pub const MOST_KEYS: usize = 64 << 10;
     /// It bounds those that name no key.
     pub const MOST_STEPS: usize = 128 << 10;
+
+    pub fn has_committed(reply: &[u8]) -> bool {
+        reply.starts_with(b"*") && !reply.starts_with(b"*-1")
+    }
 
     pub fn new(watched: Vec<(Bytes, u128)>, steps: Vec<Step>) -> Transaction {
         let mut keys: Vec<Bytes> = watched.iter().map(|(key, _)| key.clone()).collect();
@@ -125,6 +132,7 @@ impl Transaction {
             watched,
             steps,
             script_changes: None,
+            messages: Vec::new(),
             keys,
             needs_values,
             access: access.unwrap_or(Access::Read),
@@ -141,7 +149,7 @@ impl Work {
             Work::Versions(watch) => watch.key_count(),
             Work::Transaction(transaction) => transaction.keys.len().max(1),
             Work::Eval(eval) => eval.call.key_count().max(1),
-            Work::Listing(_) => 0,
+            Work::Listing(_) | Work::Listening(_) => 0,
             Work::Escorted(escorted) => escorted.key_count(),
         }
     }
@@ -155,7 +163,7 @@ impl Work {
             Work::Transaction(_) | Work::Eval(_) if self.is_keyless() => return STAND_IN_KEY,
             Work::Transaction(transaction) => return &transaction.keys[key],
             Work::Eval(eval) => &eval.call,
-            Work::Listing(_) => unreachable!("a listing has no keys"),
+            Work::Listing(_) | Work::Listening(_) => unreachable!("such work has no keys"),
             Work::Escorted(escorted) => return escorted.key(key),
         };
         call.key(key)
@@ -198,7 +206,7 @@ impl Work {
             _ if self.is_keyless() => false,
             Work::Transaction(transaction) => transaction.needs_values[key],
             Work::Eval(eval) => eval.source.is_ok(),
-            Work::Versions(_) | Work::Listing(_) => false,
+            Work::Versions(_) | Work::Listing(_) | Work::Listening(_) => false,
         }
     }
 
@@ -209,7 +217,7 @@ impl Work {
             Work::Transaction(transaction) => transaction.access,
             Work::Eval(eval) => eval.access(),
             Work::Escorted(_) => Access::Update,
-            Work::Question(_) | Work::Versions(_) | Work::Listing(_) => Access::Read,
+            Work::Question(_) | Work::Versions(_) | Work::Listing(_) | Work::Listening(_) => Access::Read,
         }
     }
 }

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use rustc_hash::FxHashMap;
 use tenure_host::{Signal, end_of_turn, hooks};
 use tenure_orders::gauge::Charge;
+use tenure_orders::news::News;
 use tenure_orders::wire::{Permit, ToFront};
 use tenure_orders::{Answer, Made, Order, PartitionId};
 
@@ -16,6 +17,8 @@ use crate::replies::ReplyCharge;
 use crate::window::{Unsent, Window};
 
 const BACKLOG_BYTES: usize = 4 << 20;
+/// A feed ends if its caller is this far behind.
+const NEWS_BYTES: usize = 32 << 20;
 const ALL_BACKLOGS_BYTES: usize = 64 << 20;
 
 /// S16: for each partition, the last generation of one front that had an order not answered with a reply.
@@ -143,6 +146,17 @@ impl Caller {
         self.outgoing_bytes.update(|own| own + bytes);
         self.all_outgoing_bytes.update(|all| all + bytes);
         self.push(ToFront::Answer { id, answer });
+    }
+
+    pub fn has_room_for_news(&self) -> bool {
+        let own = self.outgoing_bytes.get();
+        own < NEWS_BYTES && (own < BACKLOG_BYTES || self.all_outgoing_bytes.get() < ALL_BACKLOGS_BYTES)
+    }
+
+    pub fn send_news(&self, news: News) {
+        self.outgoing_bytes.update(|own| own + news.bytes());
+        self.all_outgoing_bytes.update(|all| all + news.bytes());
+        self.push(ToFront::News(Box::new(news)));
     }
 
     /// Sends the answers that the window lets go after `change`.

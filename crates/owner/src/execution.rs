@@ -1,11 +1,13 @@
 //! Applying work to its keys, in slices if it is long.
 
 use bytes::BytesMut;
-use tenure_commands::{Access, Call, Keyspace, Sequence, Stopped, answer_time, has_expired_fields};
+use tenure_commands::{
+    Access, Call, Keyspace, Messenger, Sequence, Stopped, answer_time, has_expired_fields,
+};
+use tenure_orders::news::postscript;
 use tenure_orders::{Escorted, Question, Step, Trailer, Transaction, Work};
 use tenure_resp::{Reply, Request};
 use tenure_scripts::Run;
-use tenure_store::Keys;
 
 use crate::keyspace::{StoreKeys, seed};
 
@@ -43,15 +45,14 @@ struct Escort {
 #[inline]
 pub fn execute(
     work: &Work,
-    keys: &mut Keys<'_>,
-    max_value_bytes: usize,
+    keys: &mut StoreKeys,
     reply: &mut Reply<'_>,
     progress: Option<Box<Progress>>,
 ) -> Option<Box<Progress>> {
-    let keys = &mut StoreKeys { keys, max_value_bytes };
     match work {
         Work::Escorted(escorted) => return execute_escorted(escorted, keys, reply, progress),
-        Work::Call(call) if call.is_light() => call.execute(keys, reply),
+        // Only a sequence makes events.
+        Work::Call(call) if call.is_light() && keys.boards.events().are_none() => call.execute(keys, reply),
         Work::Call(call) => {
             return in_slices(keys, reply, progress, |keys, reply, progress| {
                 progress.sequence.run_alone(call, keys, reply)
@@ -82,7 +83,9 @@ pub fn execute(
                     .collect::<Vec<_>>(),
             );
         }
-        Work::Listing(_) => unreachable!("a listing is not given to the store"),
+        Work::Listing(_) | Work::Listening(_) => {
+            unreachable!("work that has no key is not given to the store")
+        }
     }
     None
 }
@@ -109,7 +112,7 @@ fn execute_escorted(
             return stop(escort);
         }
     }
-    escort.write = execute(&escorted.write, keys.keys, keys.max_value_bytes, reply, escort.write.take());
+    escort.write = execute(&escorted.write, keys, reply, escort.write.take());
     if escort.write.is_some() {
         return stop(escort);
     }
@@ -180,9 +183,17 @@ fn in_slices(
     slice: impl FnOnce(&mut StoreKeys, &mut Reply<'_>, &mut Progress) -> Result<(), Stopped>,
 ) -> Option<Box<Progress>> {
     let mut progress = progress.map_or_else(Progress::default, |progress| *progress);
-    let Stopped = slice(keys, reply, &mut progress).err()?;
+    if slice(keys, reply, &mut progress).is_ok() {
+        if let Some(messages) =
+            keys.boards.messages.borrow().as_ref().filter(|it| !it.to_pass_back.is_empty())
+        {
+            reply.raw(&postscript(&messages.to_pass_back));
+        }
+        return None;
+    }
     if let Some(error) = progress.script.as_ref().and_then(|script| script.overrun()) {
         keys.keys.undo();
+        keys.boards.messages.take();
         reply.rewind(0);
         reply.error(error);
         return None;

@@ -60,7 +60,7 @@ impl<N: Neighbour> Owner<N> {
                 could_be_a_clients(order, self.layout) && caller.credit.owed_words() < MOST_OWED_WORDS
             }
             ToOwner::Notice(Notice::Opening { .. }) => caller.rank.get().is_none(),
-            ToOwner::Notice(Notice::Taken { .. } | Notice::Word { .. }) => true,
+            ToOwner::Notice(Notice::Taken { .. } | Notice::Word { .. } | Notice::Events(_)) => true,
             ToOwner::Notice(Notice::Replaced { .. }) => false,
         };
         if is_allowed { Ok(message) } else { Err(Malformed.into()) }

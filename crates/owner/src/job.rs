@@ -12,6 +12,7 @@ use tenure_store::{BUDGET_BYTES, Entry, Keys, Operation, Outcome, Receipt, Refus
 
 use crate::caller::{Remote, ShutOut};
 use crate::execution::{Progress, execute};
+use crate::keyspace::StoreKeys;
 use crate::owner::{Neighbour, Owner};
 
 const LONG_REPLY_BYTES: usize = 8 << 20;
@@ -62,6 +63,8 @@ impl<N: Neighbour> Owner<N> {
     pub(crate) fn submit(self: &Rc<Self>, source: Source<N>) {
         if let Work::Listing(listing) = source.order().work {
             return self.start_listing(source, listing);
+        } else if let Work::Listening(_) = source.order().work {
+            return self.listen(source);
         }
         self.store.submit(source.order().partition, Job { owner: Rc::downgrade(self), source });
     }
@@ -112,10 +115,22 @@ impl<N: Neighbour> Owner<N> {
     }
 
     #[inline]
+    fn keyspace<'a, 'b>(&'a self, keys: &'a mut Keys<'b>) -> StoreKeys<'a, 'b> {
+        StoreKeys { keys, max_value_bytes: self.max_value_bytes, boards: &self.boards }
+    }
+
+    #[inline]
     fn made(&self, reply: Bytes, long_value: Option<Box<Bytes>>) -> Made {
         let counted_bytes =
             self.replies.count(reply.len() + long_value.as_ref().map_or(0, |value| value.len()));
-        Made { has_succeeded: !reply.starts_with(b"-"), reply: Some(reply), long_value, counted_bytes }
+        let messages = self.boards.messages.take();
+        Made {
+            has_succeeded: !reply.starts_with(b"-"),
+            reply: Some(reply),
+            long_value,
+            counted_bytes,
+            messages,
+        }
     }
 }
 
@@ -187,6 +202,7 @@ impl<N: Neighbour> Operation for Job<N> {
     }
 
     fn execute(&mut self, keys: &mut Keys<'_>) {
+        let messages_so_far = self.source.made_mut().messages.take();
         self.forget_reply();
         let (source, progress) = (&self.source, keys.resume());
         let Some(owner) = self.owner.upgrade() else { return keys.undo() };
@@ -208,11 +224,12 @@ impl<N: Neighbour> Operation for Job<N> {
                 .scratch
                 .encode(order.protocol, |reply| reply.bulk_header(long_value.insert(Box::new(value)).len()))
         } else if let Some(progress) = progress {
-            resume(order, owner.max_value_bytes, keys, progress)
+            owner.boards.messages.replace(messages_so_far);
+            resume(order, &mut owner.keyspace(keys), progress)
         } else {
             let mut stopped = None;
             let reply = owner.scratch.encode(order.protocol, |reply| {
-                stopped = execute(&order.work, keys, owner.max_value_bytes, reply, None);
+                stopped = execute(&order.work, &mut owner.keyspace(keys), reply, None);
             });
             match stopped {
                 None => reply,
@@ -275,7 +292,12 @@ impl<N: Neighbour> Operation for Job<N> {
     fn finish(mut self, outcome: Outcome) {
         let Some(owner) = self.owner.upgrade() else { return };
         match self.source.made_mut().reply.take_if(|_| matches!(outcome, Outcome::Done)) {
-            Some(reply) => owner.hand_on(self.source, Answer::Reply(reply)),
+            Some(reply) => {
+                if let Some(messages) = self.source.made_mut().messages.take() {
+                    owner.boards.post(self.source.order(), messages);
+                }
+                owner.hand_on(self.source, Answer::Reply(reply))
+            }
             None => self.finish_without_reply(&owner, outcome),
         }
     }
@@ -300,22 +322,24 @@ fn has_script(work: &Work) -> bool {
         Work::Eval(_) => true,
         Work::Escorted(escorted) => has_script(&escorted.write),
         Work::Transaction(transaction) => transaction.steps.iter().any(|step| matches!(step, Step::Eval(_))),
-        Work::Call(_) | Work::Question(_) | Work::Versions(_) | Work::Listing(_) => false,
+        Work::Call(_) | Work::Question(_) | Work::Versions(_) | Work::Listing(_) | Work::Listening(_) => {
+            false
+        }
     }
 }
 
 /// Runs a later slice of an execution, whose reply has left the scratch buffer.
 #[cold]
-fn resume(order: &Order, max_value_bytes: usize, keys: &mut Keys<'_>, mut progress: Box<Progress>) -> Bytes {
+fn resume(order: &Order, keys: &mut StoreKeys, mut progress: Box<Progress>) -> Bytes {
     let mut output = std::mem::take(&mut progress.reply);
     if output.len() > LONG_REPLY_BYTES && output.capacity() < BUDGET_BYTES {
         // Growing later would copy it all in one step. Pages that stay untouched cost nothing.
         output.reserve(BUDGET_BYTES - output.len());
     }
     let reply = &mut Reply::new(&mut output, order.protocol);
-    match execute(&order.work, keys, max_value_bytes, reply, Some(progress)) {
+    match execute(&order.work, keys, reply, Some(progress)) {
         None => Vec::from(output).into_boxed_slice().into(),
-        Some(progress) => suspend(keys, progress, output),
+        Some(progress) => suspend(keys.keys, progress, output),
     }
 }
 

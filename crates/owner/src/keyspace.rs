@@ -2,9 +2,11 @@
 
 use bytes::{Bytes, BytesMut};
 use tenure_collections::{Error, PageId, Pages, Shape, Update};
-use tenure_commands::{Entry, Keyspace, may_have_field_deadlines};
+use tenure_commands::{Entry, Keyspace, Messenger, may_have_field_deadlines};
 use tenure_host::hooks;
 use tenure_store::Keys;
+
+use crate::listening::Boards;
 
 pub fn seed() -> u64 {
     tenure_host::random() as u64
@@ -13,6 +15,7 @@ pub fn seed() -> u64 {
 pub struct StoreKeys<'a, 'b> {
     pub keys: &'a mut Keys<'b>,
     pub max_value_bytes: usize,
+    pub boards: &'a Boards,
 }
 
 impl Keyspace for StoreKeys<'_, '_> {
@@ -77,8 +80,14 @@ impl Keyspace for StoreKeys<'_, '_> {
         self.keys.reach(name)
     }
 
+    fn messenger(&self) -> Option<&dyn Messenger> {
+        Some(self.boards)
+    }
+
     fn must_stop(&mut self, held_bytes: usize) -> bool {
-        self.keys.must_stop(held_bytes)
+        self.keys.must_stop(
+            held_bytes + self.boards.messages.borrow().as_ref().map_or(0, |messages| messages.bytes),
+        )
     }
 }
 

@@ -9,15 +9,18 @@
 //! | `overtaking`, `recent_writes` | Holds a write that may have come too late, until its front has vouched for it |
 //! | `job`, `listing` | Has the store run an order |
 //! | `execution` | Applies its work to its keys |
+//! | `listening`, `board` | Tells fronts of messages, and of changes to the keys that their clients wait for |
 //! | `fence` | Voids the writes that their front may have given up on |
 //! | `replies` | Stops the store from making replies while too many have not left |
 
+mod board;
 mod caller;
 mod execution;
 mod fence;
 mod gateways;
 mod job;
 mod keyspace;
+mod listening;
 mod listing;
 mod overtaking;
 mod owner;

@@ -4,14 +4,16 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{Signal, TimeSlice, spawn};
+use tenure_host::{TimeSlice, spawn};
 use tenure_orders::gauge::Gauge;
+use tenure_orders::news::News;
 use tenure_orders::{Answer, Answered, Layout, Order, Ordered, PartitionId, Scratch};
 use tenure_store::{Length, Store};
 
 use crate::caller::ShutOut;
 use crate::fence::Fences;
 use crate::job::{Job, Source};
+use crate::listening::Boards;
 use crate::overtaking::Waiting;
 use crate::recent_writes::RecentWrites;
 use crate::replies::Replies;
@@ -25,6 +27,7 @@ pub trait Neighbour: 'static {
     type Ordered: Ordered;
     /// Empties the batch.
     fn settle(&self, batch: &mut Vec<Answered<Self::Ordered>>);
+    fn hear(&self, news: News);
     /// See [`tenure_orders::Listing::MapLife`].
     fn map_life(&self) -> Duration;
     /// A caller's routes, which are of this plan, count the node dead.
@@ -41,6 +44,7 @@ pub struct Owner<N: Neighbour> {
     pub(crate) layout: Layout,
     pub(crate) max_value_bytes: usize,
     pub(crate) scratch: Scratch,
+    pub(crate) boards: Boards,
     pub(crate) fences: Fences,
     pub(crate) recent_writes: RecentWrites,
     pub(crate) waiting: Waiting<N>,
@@ -58,7 +62,6 @@ pub struct Owner<N: Neighbour> {
     answers: RefCell<Vec<Answered<N::Ordered>>>,
     /// What is counted for those, for each [`Length`].
     answered_bytes: [Cell<usize>; 2],
-    has_answers: Signal,
     owes_answers: Cell<bool>,
 }
 
@@ -67,6 +70,7 @@ impl<N: Neighbour> Owner<N> {
         let owner = Rc::new(Owner {
             max_value_bytes: store.limits().value_bytes,
             scratch: Scratch::default(),
+            boards: Boards::new(layout),
             fences: Fences::new(layout.partitions),
             recent_writes: RecentWrites::new(layout.partitions),
             waiting: Waiting::default(),
@@ -78,13 +82,13 @@ impl<N: Neighbour> Owner<N> {
             shut_out: ShutOut::default(),
             answers: RefCell::default(),
             answered_bytes: Default::default(),
-            has_answers: Signal::default(),
             owes_answers: Cell::new(false),
             store,
             neighbour,
             layout,
         });
         spawn(owner.clone().hand_back_answers());
+        spawn(owner.clone().follow_departures());
         spawn(owner.clone().release_waiting());
         owner
     }
@@ -98,6 +102,7 @@ impl<N: Neighbour> Owner<N> {
     /// As soon as the store has begun to serve the partition.
     pub fn note_arrival(&self, partition: PartitionId) {
         self.fences.note_arrival(partition);
+        self.put_up_board(partition);
     }
 
     /// Of callers' orders, and of replies that have not been handed on.
@@ -118,14 +123,17 @@ impl<N: Neighbour> Owner<N> {
             self.answered_bytes[length as usize].update(|bytes| bytes + counted_bytes as usize);
         }
         if !self.owes_answers.replace(true) {
-            self.has_answers.notify();
+            self.boards.hall.has_output.notify();
         }
     }
 
     async fn hand_back_answers(self: Rc<Self>) {
-        let mut batch = Vec::new();
+        let (mut batch, hall) = (Vec::new(), &self.boards.hall);
         loop {
-            self.has_answers.until(|| self.owes_answers.take()).await;
+            hall.has_output
+                .until(|| self.owes_answers.take() || !hall.for_neighbour.borrow().is_empty())
+                .await;
+            hall.for_neighbour.take().into_iter().for_each(|news| self.neighbour.hear(news));
             std::mem::swap(&mut batch, &mut self.answers.borrow_mut());
             // The neighbour counts them from here on.
             self.replies.release(self.answered_bytes.each_ref().map(Cell::take));

@@ -31,6 +31,7 @@ impl<N: Neighbour> Owner<N> {
         let carry = async { select(write, read).await.factor_first().0 };
         let Err(failure) = select(pin!(carry), pin!(self.notice_stop(&caller))).await.factor_first().0;
         tracing::debug!("a node that forwarded to this one is gone: {failure}");
+        self.boards.forget(&caller);
         caller.close();
         self.waiting.changed.notify();
     }
@@ -104,6 +105,7 @@ impl<N: Neighbour> Owner<N> {
                     caller.credit.note_word(is_wanted);
                     self.waiting.changed.notify();
                 }
+                ToOwner::Notice(Notice::Events(wanted)) => self.want_events(wanted),
                 ToOwner::Notice(Notice::Replaced { plan_version }) => {
                     self.neighbour.note_replaced(plan_version)
                 }

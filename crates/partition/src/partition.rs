@@ -151,7 +151,7 @@ impl Partition {
         self.authority.follow_directory();
     }
 
-    pub(crate) fn epoch(&self) -> u32 {
+    pub fn epoch(&self) -> u32 {
         self.authority.bid.epoch
     }
 

@@ -138,6 +138,11 @@ impl<'a> Reply<'a> {
         self.header(self.by_protocol(b"*", b"~"), length);
     }
 
+    /// What a client gets without having asked.
+    pub fn push(&mut self, length: usize) {
+        self.header(self.by_protocol(b"*", b">"), length);
+    }
+
     /// To be followed by a key and a value for each pair.
     pub fn map(&mut self, pairs: usize) {
         match self.protocol {

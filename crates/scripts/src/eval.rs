@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use tenure_commands::{Access, Call};
+use tenure_commands::{Access, Call, Database};
 
 use crate::Source;
 
@@ -16,6 +16,10 @@ impl Eval {
     pub fn access(&self) -> Access {
         let may_write = self.source.as_ref().is_ok_and(|source| !source.is_read_only);
         if may_write && !self.call.command().name.ends_with("_ro") { Access::Update } else { Access::Read }
+    }
+
+    pub fn database(&self) -> Database {
+        if self.call.key_count() == 0 { Database::MAIN } else { Database::of(self.call.key(0)).0 }
     }
 
     /// Of the request and the script together.

@@ -9,7 +9,7 @@ use corosensei::stack::DefaultStack;
 use mlua::chunk::ChunkMode;
 use mlua::{Error, Function, Lua, LuaOptions, StdLib, Table, Value};
 use rustc_hash::FxHashMap;
-use tenure_commands::Call;
+use tenure_commands::{Call, plain_name};
 use tenure_resp::{Protocol, Reply};
 
 use crate::heap::Heap;
@@ -118,9 +118,16 @@ impl Interpreter {
 
     fn call(&self, script: Function, call: &Call, reply: &mut Reply<'_>) -> mlua::Result<()> {
         let operands = call.request().arguments_from(3);
-        let keys = self.list(operands.clone().take(call.key_count()))?;
+        let has_stand_in = call.key_count() == 1 && plain_name(call.key(0)) == Call::STAND_IN_KEY;
+        let keys = operands.clone().take(call.key_count()).skip(has_stand_in.into());
+        let keys = self.list(keys.map(plain_name))?;
         let arguments = self.list(operands.skip(call.key_count()))?;
-        match self.run.call((script, keys, arguments))? {
+        let function = call
+            .command()
+            .name
+            .starts_with("fcall")
+            .then(|| self.lua.create_string(call.request().argument(1)));
+        match self.run.call((script, keys, arguments, function.transpose()?))? {
             (true, result) => to_reply::write(&result, reply, 0)?,
             (false, Value::String(error)) => {
                 let mut text = error.as_bytes().to_vec();

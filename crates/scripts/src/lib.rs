@@ -9,6 +9,7 @@ mod aside;
 mod builtins;
 mod eval;
 mod from_reply;
+mod functions;
 mod heap;
 mod interpreter;
 mod json;
@@ -24,6 +25,7 @@ mod strings;
 mod to_reply;
 
 pub use eval::Eval;
+pub use functions::Functions;
 pub use library::{Library, Precompiled};
 pub use run::Run;
 pub use source::Source;

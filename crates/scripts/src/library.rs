@@ -37,7 +37,7 @@ pub struct Precompiled(FxHashMap<Name, Result<Arc<Source>, String>>);
 impl Precompiled {
     fn get_or_compile(&self, text: &[u8]) -> Result<Arc<Source>, String> {
         let known = if self.0.is_empty() { None } else { self.0.get(&name_of(text)).cloned() };
-        known.unwrap_or_else(|| compile(text))
+        known.unwrap_or_else(|| compile_script(text))
     }
 }
 
@@ -71,7 +71,10 @@ impl Library {
             _ => return,
         };
         let name = name_of(text);
-        precompiled.0.entry(name).or_insert_with(|| self.find(&name).map_or_else(|| compile(text), Ok));
+        precompiled
+            .0
+            .entry(name)
+            .or_insert_with(|| self.find(&name).map_or_else(|| compile_script(text), Ok));
     }
 
     pub fn prepare(&self, call: Call, precompiled: &Precompiled) -> Eval {
@@ -103,19 +106,15 @@ impl Library {
         if is_named && script.len() != size_of::<Name>() {
             return Err(NO_SCRIPT.into());
         }
-        match parse_integer(request.argument(2)) {
-            None => Err("ERR value is not an integer or out of range".into()),
-            Some(..0) => Err("ERR Number of keys can't be negative".into()),
-            Some(count) if count != call.key_count() as i64 => {
-                Err("ERR Number of keys can't be greater than number of args".into())
-            }
-            _ if is_named => self.find(script).ok_or_else(|| NO_SCRIPT.into()),
-            _ => self.find(&name_of(script)).map(Ok).unwrap_or_else(|| {
-                let source = precompiled.get_or_compile(script)?;
-                self.sources().evaluated.insert(source.name, source.clone());
-                Ok(source)
-            }),
+        check_key_count(call)?;
+        if is_named {
+            return self.find(script).ok_or_else(|| NO_SCRIPT.into());
         }
+        self.find(&name_of(script)).map(Ok).unwrap_or_else(|| {
+            let source = precompiled.get_or_compile(script)?;
+            self.sources().evaluated.insert(source.name, source.clone());
+            Ok(source)
+        })
     }
 
     /// Answers `SCRIPT`.
@@ -170,7 +169,26 @@ fn is_named(call: &Call) -> bool {
     call.command().name.starts_with("evalsha")
 }
 
-fn compile(text: &[u8]) -> Result<Arc<Source>, String> {
+pub(crate) fn check_key_count(call: &Call) -> Result<(), String> {
+    match parse_integer(call.request().argument(2)) {
+        None => Err("ERR value is not an integer or out of range".into()),
+        Some(..0) => Err("ERR Number of keys can't be negative".into()),
+        Some(count) if count != call.key_count() as i64 => {
+            Err("ERR Number of keys can't be greater than number of args".into())
+        }
+        Some(_) => Ok(()),
+    }
+}
+
+fn compile_script(text: &[u8]) -> Result<Arc<Source>, String> {
+    let source = compile(text)?;
+    source
+        .library
+        .clone()
+        .map_or(Ok(source), |name| Err(format!("ERR Unknown lua shebang option: name={name}")))
+}
+
+pub(crate) fn compile(text: &[u8]) -> Result<Arc<Source>, String> {
     let source = Source::new(text)?;
     let words = text.split(|byte| !byte.is_ascii_alphabetic());
     if words.filter(|word| JUMPS.iter().any(|jump| *word == jump.as_bytes())).count() > MOST_JUMPS {

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes, BytesMut};
-use tenure_commands::{Access, Call, Entry, Keyspace, Pages, Rejection, Sequence, Stopped, Update};
+use tenure_commands::{
+    Access, Call, Database, Entry, Keyspace, Message, Messenger, Pages, Rejection, Sequence, ServerCommand,
+    Stopped, Update,
+};
 use tenure_resp::{Protocol, Reply, Request, key_slot};
 
 use crate::Eval;
@@ -120,12 +123,17 @@ impl Run {
             }
             Err(rejection) => Err(rejection.to_string()),
             Ok(call) if call.server_command().is_some() => {
-                return answer_keyless(&call, keys, &mut Reply::new(&mut self.output, protocol));
+                return answer_keyless(
+                    &call,
+                    eval.database(),
+                    keys,
+                    &mut Reply::new(&mut self.output, protocol),
+                );
             }
             Ok(call) if eval.access() == Access::Read && call.access() != Access::Read => {
                 Err("ERR Write commands are not allowed from read-only scripts.".into())
             }
-            Ok(call) => Ok(call),
+            Ok(call) => Ok(call.in_database(eval.database())),
         };
         self.command_keys.clear();
         match checked {
@@ -166,9 +174,12 @@ impl Run {
     }
 }
 
-fn answer_keyless(call: &Call, keys: &impl Keyspace, reply: &mut Reply<'_>) {
+fn answer_keyless(call: &Call, database: Database, keys: &impl Keyspace, reply: &mut Reply<'_>) {
     if let Some(command) = call.server_command().filter(|command| command.is_stateless()) {
-        tenure_commands::answer_stateless(command, call.request(), || keys.now_ms(), reply);
+        tenure_commands::answer_stateless(command, call.request(), database, || keys.now_ms(), reply);
+    } else if call.server_command() == Some(ServerCommand::Publish) {
+        keys.messenger().inspect(|messenger| messenger.pass_back(Message::of(call.request())));
+        reply.count(0);
     } else {
         reply.error("ERR This Valkey command is not allowed from script");
     }
@@ -234,6 +245,10 @@ impl<K: Keyspace> Keyspace for ScriptKeys<'_, K> {
 
     fn random(&self) -> u64 {
         self.keys.random()
+    }
+
+    fn messenger(&self) -> Option<&dyn Messenger> {
+        self.keys.messenger()
     }
 
     fn must_stop(&mut self, held_bytes: usize) -> bool {

@@ -248,6 +248,42 @@ end)
 -- Old scripts ask for what is always so: effects are stored, not scripts.
 function server.replicate_commands() return true end
 
+-- Functions
+
+local FLAGS = { ["no-writes"] = true, ["allow-oom"] = true, ["allow-stale"] = true, ["allow-cross-slot-keys"] = true }
+-- Only while a library's own text runs: what it has registered, as a list and by name.
+local listing, callbacks
+
+function server.register_function(name, callback)
+  if not listing then refuse("server.register_function can only be called on FUNCTION LOAD command") end
+  local flags, description = {}, false
+  if type(name) == "table" then
+    name, callback, flags, description = name.function_name, name.callback, name.flags or flags, name.description or false
+  end
+  if type(name) ~= "string" or not name:find("^[%w_]+$") then
+    refuse("Function names can only contain letters, numbers, or underscores(_) and must be at least one character long")
+  end
+  if type(callback) ~= "function" then refuse("callback argument given to server.register_function must be a function") end
+  if callbacks[name:lower()] then refuse("Function already exists in the library") end
+  for _, flag in ipairs(flags) do
+    if not FLAGS[flag] then refuse("unknown flag given") end
+  end
+  callbacks[name:lower()] = callback
+  listing[#listing + 1] = { name, description and tostring(description), { unpack(flags) } }
+end
+
+local function refuse_command() refuse("a library can call commands only from its functions") end
+
+-- The empty name lists the functions.
+local function call_function(library, name, keys, arguments)
+  listing, callbacks, command = {}, {}, refuse_command
+  library()
+  local listed, callback = listing, callbacks[name:lower()]
+  listing, callbacks, command = nil, nil, builtins.command
+  if name == "" then return listed end
+  return callback(keys, arguments)
+end
+
 globals.server = freeze(server)
 globals.redis = globals.server
 
@@ -263,9 +299,16 @@ setmetatable(globals, {
 local note_line = builtins.note_line
 
 -- Returns true and the script's result, or false and the error's text.
-local function run(script, keys, arguments)
-  globals.KEYS, globals.ARGV = keys, arguments
-  local ok, result = xpcall(script, note_line)
+local function run(script, keys, arguments, function_name)
+  local main = script
+  if function_name then
+    globals.KEYS, globals.ARGV = nil, nil
+    main = function() return call_function(script, function_name, keys, arguments) end
+  else
+    globals.KEYS, globals.ARGV = keys, arguments
+  end
+  listing, callbacks, command = nil, nil, builtins.command
+  local ok, result = xpcall(main, note_line)
   globals.KEYS, globals.ARGV = nil, nil
   if ok then return true, result end
   result = caught(result)

@@ -23,6 +23,8 @@ pub(crate) fn name_from(hasher: &Sha1) -> Name {
 pub struct Source {
     pub(crate) name: Name,
     pub(crate) is_read_only: bool,
+    /// Its name, if it is a library of functions.
+    pub(crate) library: Option<String>,
     text: Bytes,
     code_start: usize,
 }
@@ -33,12 +35,18 @@ impl Source {
         if text.len() > MAX_BYTES {
             return Err(format!("ERR the script is larger than the limit of {MAX_BYTES} bytes"));
         }
-        let (mut code_start, mut is_read_only) = (0, false);
+        let (mut code_start, mut is_read_only, mut library) = (0, false, None);
         if text.starts_with(b"#!") {
             code_start = memchr::memchr(b'\n', text).ok_or("ERR Invalid script shebang")?;
-            is_read_only = forbids_writes(&String::from_utf8_lossy(&text[2..code_start]))?;
+            (is_read_only, library) = read_first_line(&String::from_utf8_lossy(&text[2..code_start]))?;
         }
-        Ok(Source { name: name_of(text), is_read_only, text: Bytes::copy_from_slice(text), code_start })
+        Ok(Source {
+            name: name_of(text),
+            is_read_only,
+            library,
+            text: Bytes::copy_from_slice(text),
+            code_start,
+        })
     }
 
     pub fn text(&self) -> &[u8] {
@@ -51,10 +59,15 @@ impl Source {
     }
 }
 
-fn forbids_writes(first_line: &str) -> Result<bool, String> {
+/// Whether it forbids writes, and the name that it gives.
+fn read_first_line(first_line: &str) -> Result<(bool, Option<String>), String> {
     let mut words = first_line.split(|letter: char| letter.is_ascii_whitespace());
-    let (engine, mut forbids) = (words.next().unwrap_or_default(), false);
+    let (engine, mut forbids, mut library) = (words.next().unwrap_or_default(), false, None);
     for option in words.filter(|word| !word.is_empty()) {
+        if let Some(name) = option.strip_prefix("name=") {
+            library = Some(name.to_owned());
+            continue;
+        }
         let flags = option.strip_prefix("flags=");
         for flag in flags.ok_or_else(|| format!("ERR Unknown lua shebang option: {option}"))?.split(',') {
             match flag {
@@ -70,5 +83,5 @@ fn forbids_writes(first_line: &str) -> Result<bool, String> {
     if !engine.eq_ignore_ascii_case("lua") {
         return Err(format!("ERR Could not find scripting engine '{engine}'"));
     }
-    Ok(forbids)
+    Ok((forbids, library))
 }

@@ -15,6 +15,11 @@ pub trait Observer {
 }
 
 impl<O: Operation> Store<O> {
+    /// Of a partition that has arrived, and has not left. A handover adds one.
+    pub fn epoch(&self, partition: PartitionId) -> Option<u32> {
+        Some(self.ownership(partition)?.fenced()?.epoch())
+    }
+
     /// Until the partition leaves.
     pub fn observe(&self, partition: PartitionId, observer: Option<Rc<dyn Observer>>) {
         self.ownership(partition).inspect(|ownership| drop(ownership.observer.replace(observer)));

@@ -9,6 +9,7 @@ use tenure_resp::{Reply, Request, parse_integer};
 use super::{integer, is};
 use crate::failure::{Failure, Outcome, failure};
 use crate::key_positions::declared_keys;
+use crate::waiting::would_wait;
 use crate::{Scope, double};
 
 /// Longer than any keyword.
@@ -132,17 +133,21 @@ pub(super) fn from_end(name: &[u8], [low, high]: [&str; 2]) -> Outcome<Direction
     }
 }
 
-/// Of a blocking command, in seconds.
-pub(super) fn check_timeout(text: &[u8]) -> Outcome {
+/// Of a blocking command, which gives it in seconds.
+pub(crate) fn timeout_ms(text: &[u8]) -> Outcome<u64> {
     match double::parse(text).ok_or(Failure::Other("timeout is not a float or out of range"))? * 1000.0 {
         ..=-1.0 => Err(Failure::Other("timeout is negative")),
         ms if ms >= i64::MAX as f64 => Err(Failure::Other("timeout is out of range")),
-        _ => Ok(()),
+        ms => Ok(ms.ceil() as u64),
     }
 }
 
 /// Ends a command that found nothing. A blocking one does not wait in a transaction or a script.
 pub(super) fn found_nothing(blocks: bool, keys: &Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
-    reply.null_array();
-    if blocks && keys.is_alone { Err(Failure::WouldWait) } else { Ok(()) }
+    if blocks && keys.is_alone {
+        would_wait([""; 0].into_iter(), reply)
+    } else {
+        reply.null_array()
+    }
+    Ok(())
 }

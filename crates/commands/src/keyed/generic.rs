@@ -5,6 +5,7 @@ use tenure_resp::{Reply, Request};
 
 use super::{integer, is, put_unless_past};
 use crate::collection::extent;
+use crate::database::Database;
 use crate::failure::{Failure, Outcome};
 use crate::{Scope, kind_name};
 
@@ -49,7 +50,9 @@ pub(crate) fn copy(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_
             replace = true;
         } else if !is(option, "db") {
             return Err(Failure::Syntax);
-        } else if integer(arguments.next().ok_or(Failure::Syntax)?)? != 0 {
+        } else if integer(arguments.next().ok_or(Failure::Syntax)?)?
+            != i64::from(Database::of(request.argument(1)).0.number())
+        {
             return Err(Failure::Other("DB index is out of range"));
         }
     }

@@ -1,6 +1,6 @@
 //! The keyed commands, a file for each family, and the checks that they share.
 
-mod arguments;
+pub(crate) mod arguments;
 pub(crate) mod bitfield;
 pub(crate) mod bitmap;
 pub(crate) mod combine;

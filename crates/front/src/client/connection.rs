@@ -8,7 +8,7 @@ use std::task::{Context, Waker};
 
 use bytes::Bytes;
 use tenure_commands::Call;
-use tenure_host::{Ends, Instant, Stream, now};
+use tenure_host::{Ends, Instant, Signal, Stream, now};
 use tenure_orders::gauge::Size;
 use tenure_resp::{Limits, ParseError, Request};
 
@@ -42,6 +42,15 @@ pub enum Reading {
     Ahead,
 }
 
+/// See `news::publishing`.
+#[derive(Default)]
+pub struct Publishing {
+    /// The ticket after its last message that was taken, and after the last that was sent.
+    pub taken_below: Cell<Ticket>,
+    pub sent_below: Cell<Ticket>,
+    pub progressed: Signal,
+}
+
 pub struct Connection {
     /// Unique within the process.
     pub id: u64,
@@ -73,6 +82,8 @@ pub struct Connection {
     pub burst: Burst,
     pub backlog: Backlog,
     pub pacing: Pacing,
+    pub publishing: Publishing,
+    pub closed: Signal,
     /// Its front's.
     flight: Rc<Flight>,
     /// The request that waits for the intake to open.
@@ -116,6 +127,8 @@ impl Connection {
             burst: Burst::default(),
             backlog: Backlog::default(),
             pacing: Pacing::default(),
+            publishing: Publishing::default(),
+            closed: Signal::default(),
             flight,
             parked: Cell::new(None),
             paused: Cell::new(false),
@@ -363,6 +376,8 @@ impl Connection {
         self.pacing.pass.take();
         self.refusals.take();
         self.overtaking.take();
+        self.publishing.progressed.notify();
+        self.closed.notify();
         self.waker.borrow().wake_by_ref();
         self.stream.take().inspect(|stream| stream.on_readable(None))
     }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
+use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use smallvec::SmallVec;
@@ -132,6 +133,11 @@ impl Output {
     #[inline]
     pub fn awaits_answers(&self) -> bool {
         self.ready_until < self.next_ticket()
+    }
+
+    pub fn has_answered(&self, tickets: Range<Ticket>) -> bool {
+        let is_ready = |ticket| matches!(self.places[(ticket - self.first) as usize], Place::Ready(_));
+        (tickets.start.max(self.ready_until)..tickets.end).all(is_ready)
     }
 
     pub fn sent_bytes(&self) -> u64 {

@@ -1,7 +1,7 @@
 //! What a client has told its connection: who it is, its protocol, and its open transaction.
 
 use bytes::Bytes;
-use tenure_commands::Call;
+use tenure_commands::{Call, Database};
 use tenure_host::Instant;
 use tenure_orders::Transaction;
 use tenure_resp::Protocol;
@@ -61,7 +61,13 @@ pub enum Habit {
 pub struct Session {
     pub role: Role,
     pub protocol: Protocol,
+    pub database: Database,
     pub transaction: Pending,
+    /// What the front holds for its subscriptions, and for a command that is blocked.
+    pub subscribed_bytes: usize,
+    pub waiting_bytes: usize,
+    /// For the request that was parked until the catalog had been read.
+    pub catalog_renewal: Option<Result<(), Bytes>>,
     pub name: String,
     /// Whether it came in the library's greeting, which is repeated at a reconnection. A program's own command is not.
     pub is_name_repeated: bool,
@@ -152,6 +158,26 @@ impl Session {
             .any(|name| self.library.get(..name.len()).is_some_and(|it| it.eq_ignore_ascii_case(name)))
     }
 
+    /// Whether a keyed command is taken as it is.
+    #[inline]
+    pub fn is_plain(&self) -> bool {
+        self.role != Role::Anonymous
+            && !self.transaction.is_open()
+            && !self.has_selected()
+            && self.subscribed_bytes == 0
+    }
+
+    #[inline]
+    pub fn has_selected(&self) -> bool {
+        self.database != Database::MAIN
+    }
+
+    /// Its client could not tell most replies from messages.
+    #[inline]
+    pub fn only_listens(&self) -> bool {
+        self.subscribed_bytes > 0 && self.protocol == Protocol::Resp2
+    }
+
     pub fn is_in_transaction(&self) -> bool {
         self.transaction.is_open() || self.watched_slot().is_some()
     }
@@ -175,7 +201,7 @@ impl Session {
     }
 
     pub fn bytes(&self) -> usize {
-        self.transaction.bytes()
+        self.transaction.bytes() + self.subscribed_bytes + self.waiting_bytes
     }
 }
 

@@ -137,8 +137,13 @@ pub async fn kill(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
 pub fn describe(connection: &Connection, now: Instant) -> String {
     let (session, latest) = (connection.session.borrow(), connection.latest.get());
     let (input_bytes, output_bytes) = connection.input_and_output_bytes();
+    let flags = [
+        (session.transaction.is_open(), "x"),
+        (session.waiting_bytes > 0, "b"),
+        (session.subscribed_bytes > 0, "P"),
+    ];
     format!(
-        "id={} addr={} laddr={} name={} age={} idle={} flags={} db=0 qbuf={input_bytes} omem={output_bytes} \
+        "id={} addr={} laddr={} name={} age={} idle={} flags={} db={} qbuf={input_bytes} omem={output_bytes} \
          tot-mem={} cmd={} user={} resp={} lib-name={} lib-ver={}\n",
         connection.id,
         connection.ends.remote,
@@ -146,7 +151,8 @@ pub fn describe(connection: &Connection, now: Instant) -> String {
         session.name,
         (now - connection.opened).as_secs(),
         idleness(connection, now).as_secs(),
-        if session.transaction.is_open() { "x" } else { "N" },
+        flags.iter().find(|(is_set, _)| *is_set).map_or("N", |(_, flag)| flag),
+        session.database.number(),
         connection.bytes(),
         if latest.began() == Instant::default() { "NULL" } else { latest.command().name },
         session.user(),

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::sync::LazyLock;
 
-use tenure_commands::Call;
+use tenure_commands::{Call, Database};
 use tenure_resp::{SLOT_COUNT, key_slot};
 
 use super::common::{Replied, SYNTAX_ERROR};
@@ -67,6 +67,9 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
     let answer = |next: Option<Cursor>, keys: &[_]| {
         Ok(pages::reply(front, connection, next.map(|next| next.text(&fingerprint)), keys))
     };
+    if connection.session.borrow().has_selected() {
+        return Err(front.encode_error("ERR CLUSTERSCAN lists only database 0; use SCAN"));
+    }
     let only = chosen.or(query.pattern_text().and_then(slot_of_pattern));
     if request.argument(1) == b"0" {
         return answer(Some(Cursor { slot: only.unwrap_or(0), hash: 0 }), &[]);
@@ -86,7 +89,7 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
     }
     let [first, last] = [slots.start(), slots.end()].map(|&slot| front.layout.partition_of(slot));
     let from = Position { partition: front.layout.partition_of(slot), hash };
-    let (mut keys, next) = query.walk(front, first..=last, from).await?;
+    let (mut keys, next) = query.walk(front, Database::MAIN, first..=last, from).await?;
     keys.retain(|key| slots.contains(&key_slot(key)));
     let cursor_at = |Position { partition, hash }| Cursor {
         slot: pages::first_slot(front, partition).max(*slots.start()),

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tenure_commands::Rejection;
 use tenure_resp::{Protocol, Reply, Request};
 
-use crate::client::Connection;
+use crate::client::{Connection, Port};
 use crate::replies;
 use crate::state::Front;
 
@@ -23,6 +23,15 @@ pub type Replied = Result<Bytes, Bytes>;
 pub fn reject(front: &Front, connection: &Rc<Connection>, error: impl Display) {
     connection.session.borrow_mut().transaction.abort();
     replies::answer_now(front, connection, front.encode_error(error));
+}
+
+pub fn cross_slot(front: &Front, connection: &Connection) -> Bytes {
+    let advice = "; use a hash tag, or SELECT a database from 1 to 15, whose keys all share a slot";
+    front.encode_error(format_args!(
+        "{}{}",
+        Rejection::CrossSlot,
+        if connection.port == Port::Cluster { "" } else { advice }
+    ))
 }
 
 pub fn encode(front: &Front, connection: &Connection, write: impl FnOnce(&mut Reply<'_>)) -> Bytes {

@@ -2,19 +2,19 @@
 
 use std::rc::Rc;
 
-use tenure_commands::{Call, Rejection, ServerCommand, answer_wait, describe_commands};
+use tenure_commands::{Call, Message, Rejection, ServerCommand, answer_wait, describe_commands};
 use tenure_host::{now, sleep, spawn};
 use tenure_resp::{ParseError, Request};
 
 use super::common::{OK, Replied, encode, is, reject};
 use super::{
-    access, clients, cluster, cluster_scan, greeting, keyed, keyspace, listing, pages, pipelines, scripts,
-    server, session, spanning, transaction, watch,
+    access, blocking, clients, cluster, cluster_scan, databases, functions, greeting, keyed, keyspace,
+    listing, pages, pipelines, scripts, server, session, spanning, subscribing, transaction, watch,
 };
 use crate::client::{Connection, Role};
 use crate::latency::Timing;
-use crate::replies;
 use crate::state::Front;
+use crate::{news, replies};
 use tenure_orders::OPERATION_BYTES;
 
 #[cold]
@@ -46,15 +46,40 @@ pub fn dispatch(front: &Rc<Front>, connection: &Rc<Connection>, request: Request
 
 #[inline(always)]
 fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
-    use ServerCommand::{Auth, Discard, Exec, Hello, Peer, Quit, Reset};
-    let (logged_in, is_queueing) = {
-        let session = connection.session.borrow();
-        (session.role != Role::Anonymous, session.transaction.is_open())
-    };
-    let command = call.server_command();
     connection.latest.set(Timing::begin(call.command()));
+    let is_plain =
+        connection.session.borrow().is_plain() && call.server_command().is_none() && !call.command().blocks;
+    if is_plain && !spanning::applies(connection, &call) {
+        keyed::run(front, connection, call);
+    } else {
+        run_any(front, connection, call);
+    }
+}
+
+#[inline(never)]
+fn run_any(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
+    use ServerCommand::{Auth, Discard, Exec, Hello, Peer, Ping, Quit, Reset, Subscribe, Unsubscribe};
+    let (logged_in, is_queueing, only_listens, database) = {
+        let session = connection.session.borrow();
+        (
+            session.role != Role::Anonymous,
+            session.transaction.is_open(),
+            session.only_listens(),
+            session.database,
+        )
+    };
+    let (command, call) = (call.server_command(), call.in_database(database));
     if !logged_in && !matches!(command, Some(Auth | Hello | Peer | Quit | Reset)) {
         return reject(front, connection, "NOAUTH Authentication required.");
+    }
+    if only_listens && !matches!(command, Some(Subscribe | Unsubscribe | Ping | Quit | Reset)) {
+        let (name, allowed) =
+            (call.command().name, "(P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET");
+        return reject(
+            front,
+            connection,
+            format_args!("ERR Can't execute '{name}': only {allowed} are allowed in this context"),
+        );
     }
     if is_queueing && !matches!(command, Some(Discard | Exec | Quit | Reset)) {
         return transaction::queue(front, connection, call);
@@ -66,6 +91,7 @@ fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
                 spanning::run(front, &client, call).await
             })
         }
+        None if call.command().blocks => blocking::run(front, connection, call),
         None => keyed::run(front, connection, call),
         Some(command) => run_server_command(front, connection, command, call),
     }
@@ -84,8 +110,21 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
         pipelines::note_ping(front, connection);
     }
     let reply = match command {
-        Asking | Echo | Ping | ReadMode | Select => {
-            encode(front, connection, |reply| server::answer_stateless(command, request, reply))
+        Ping if connection.session.borrow().only_listens() && request.argument_count() <= 2 => {
+            encode(front, connection, |reply| {
+                reply.array(2);
+                reply.bulk("pong");
+                reply.bulk(request.arguments_from(1).next().unwrap_or_default());
+            })
+        }
+        Select => databases::select(front, connection, request),
+        Publish => return news::publish(front, connection, Message::of(request)),
+        Subscribe => return subscribing::subscribe(front, connection, &call),
+        Unsubscribe => return subscribing::unsubscribe(front, connection, &call),
+        PubSub => return defer(front, connection, call, subscribing::report),
+        Function => return defer(front, connection, call, functions::manage),
+        Asking | Echo | Ping | ReadMode => {
+            encode(front, connection, |reply| server::answer_stateless(connection, command, request, reply))
         }
         Script => encode(front, connection, |reply| {
             front.config.scripts.answer(request, &Default::default(), reply)
@@ -101,7 +140,10 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
             }
             greet(front, connection, request)
         }
-        Reset => session::reset(front, connection),
+        Reset => {
+            subscribing::remove_all(front, connection);
+            session::reset(front, connection)
+        }
         Quit => {
             front.clients.end(connection);
             OK
@@ -111,7 +153,7 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
         Client => session::client(front, connection, request),
         Cluster => cluster::answer(front, connection, request),
         Command => encode(front, connection, |reply| describe_commands(request, reply)),
-        Config => encode(front, connection, |reply| server::config(front, request, reply)),
+        Config => return defer(front, connection, call, server::config),
         Info => return defer(front, connection, call, server::info),
         SlowLog => server::slow_log(front, connection, request),
         Hot => return defer(front, connection, call, server::hot),
@@ -132,6 +174,7 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
         Feed => return pages::feed(front, connection, request),
         Multi | Discard | Unwatch => transaction::begin_or_drop(front, connection, command),
         Watch => return defer(front, connection, call, watch::watch),
+        Eval if functions::is_call(&call) => return functions::call(front, connection, call),
         Eval => return scripts::eval(front, connection, call),
         Exec => return transaction::exec(front, connection),
         Peer => {
@@ -179,7 +222,9 @@ fn defer(
     call: Call,
     command: impl AsyncFnOnce(&Rc<Front>, &Connection, &Call) -> Replied + 'static,
 ) {
-    if connection.owes_replies() {
+    // A subscriber may always have some messages to be sent.
+    let is_subscribed = connection.session.borrow().subscribed_bytes > 0;
+    if connection.output.borrow().awaits_answers() || connection.owes_replies() && !is_subscribed {
         return connection.park(call);
     }
     let request_bytes = call.request().frame().len();

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tenure_commands::{Access, Call};
 use tenure_host::{hooks, random_below};
 
-use super::common::Replied;
+use super::common::{Replied, cross_slot};
 use super::pipelines;
 use crate::client::{BEHIND_A_REFUSAL, Connection, EVERY_SLOT, Port, Ticket};
 use crate::operation::{Operation, Origin};
@@ -21,7 +21,7 @@ use tenure_orders::{Question, Work};
 pub fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
     match call.slot() {
         Ok(slot) => take_on(front, connection, slot, call.request().frame().len(), Work::Call(call)),
-        Err(rejection) => replies::answer_now(front, connection, front.encode_error(rejection)),
+        Err(_) => replies::answer_now(front, connection, cross_slot(front, connection)),
     }
 }
 
@@ -196,6 +196,7 @@ fn redirection(front: &Front, connection: &Connection, slot: u16, work: &Work) -
         Some(address) => {
             front.backend.doubt(front.layout.partition_of(slot));
             let stays = work.is_keyless()
+                || connection.session.borrow().has_selected()
                 || is_watching(connection, work)
                 || front.sweepers.includes(connection)
                 || slot == 0 && connection.session.borrow().scans_from_first_slot()

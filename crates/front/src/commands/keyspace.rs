@@ -4,8 +4,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use futures_util::future::try_join;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use tenure_commands::Call;
+use tenure_commands::{Call, Database};
 use tenure_host::now;
 use tenure_orders::PartitionId;
 use tenure_resp::key_slot;
@@ -13,7 +14,7 @@ use tenure_resp::key_slot;
 use super::common::{OK, Replied, SYNTAX_ERROR, encode, is};
 use super::keyed::in_order;
 use super::pages::{Position, Query, first_slot, read_page};
-use super::{pages, spanning};
+use super::{databases, pages, spanning};
 use crate::client::{Connection, EVERY_SLOT, Port};
 use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask};
 use crate::state::Front;
@@ -41,13 +42,20 @@ fn is_mapped_here(front: &Front, partition: PartitionId) -> bool {
 
 /// `DBSIZE`. While a partition moves, two nodes' counts may both include it, or neither.
 pub async fn count(front: &Rc<Front>, connection: &Connection, _: &Call) -> Replied {
+    let database = connection.session.borrow().database;
+    if let Some(partition) = databases::partition_of(front, database) {
+        let count = databases::count_in(front, partition, database);
+        let reply = count.map_ok(|count| encode(front, connection, |reply| reply.integer(count)));
+        return in_order(connection, false, |_| true, reply).await;
+    }
     let is_counted =
         |&partition: &PartitionId| connection.port != Port::Cluster || is_mapped_here(front, partition);
     let counts = stream::iter(Vec::from_iter(pages::partitions_from(front, 0).filter(is_counted)))
         .map(|partition| ask(front, first_slot(front, partition), Work::Listing(Listing::Count)))
         .buffer_unordered(PARTITIONS_AT_ONCE);
     let add = async |total, count: tenure_resp::Value| Ok(total + count.as_integer().ok_or(MALFORMED_REPLY)?);
-    let total = counts.try_fold(0, add);
+    let total = try_join(counts.try_fold(0, add), databases::count_others(front, is_counted));
+    let total = total.map_ok(|(all, others): (i64, _)| (all - others).max(0));
     let reply = total.map_ok(|total| encode(front, connection, |reply| reply.integer(total)));
     in_order(connection, false, |slot| is_counted(&front.layout.partition_of(slot)), reply).await
 }
@@ -60,8 +68,9 @@ pub async fn flush(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) 
         return Err(SYNTAX_ERROR);
     }
     front.last_writes.vet(connection, EVERY_SLOT);
-    let flush =
-        flush_all(front, connection).map_err(|error| front.encode_error(stopped_part_way("flush", &error)));
+    let only = (call.command().name == "flushdb").then(|| connection.session.borrow().database);
+    let flush = flush_all(front, connection, only)
+        .map_err(|error| front.encode_error(stopped_part_way("flush", &error)));
     in_order(connection, true, |_| true, flush).await
 }
 
@@ -75,7 +84,8 @@ pub fn stopped_part_way(what: &str, error: &[u8]) -> String {
 }
 
 /// Returns only when every delete that it began has its answer, or one could land after the client's next write.
-async fn flush_all(front: &Rc<Front>, connection: &Rc<Connection>) -> Replied {
+async fn flush_all(front: &Rc<Front>, connection: &Rc<Connection>, only: Option<Database>) -> Replied {
+    let is_flushed = |database| only.map_or(database != Database::SYSTEM, |only| database == only);
     let (failures, began) = (RefCell::new(Vec::new()), now());
     let is_given_up =
         || connection.has_given_up() || connection.has_hung_up() && began.elapsed() >= HALF_CLOSE;
@@ -85,6 +95,7 @@ async fn flush_all(front: &Rc<Front>, connection: &Rc<Connection>) -> Replied {
         while let Some(hash) = next_hash {
             may_go_on()?;
             let mut page = read_page(front, Position { partition, hash }, KEYS_PER_DELETE, None).await?;
+            page.keys.retain(|key| is_flushed(Database::of(key).0));
             if !page.keys.is_empty() {
                 page.keys.iter().for_each(|key| front.last_writes.vet(connection, key_slot(key)));
                 may_go_on()?;
@@ -96,8 +107,8 @@ async fn flush_all(front: &Rc<Front>, connection: &Rc<Connection>) -> Replied {
         Ok::<(), Bytes>(())
     };
     // Nodes that are asked at once begin with their own keys, and so find the others' gone.
-    let (own, others): (Vec<_>, Vec<_>) =
-        pages::partitions_from(front, 0).partition(|&partition| is_mapped_here(front, partition));
+    let (own, others): (Vec<_>, Vec<_>) = pages::partitions_of(front, only.unwrap_or_default(), 0)
+        .partition(|&partition| is_mapped_here(front, partition));
     let attempt = async |partition| {
         if let Err(error) = flush_one(partition).await {
             failures.borrow_mut().push(error);
@@ -116,7 +127,9 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
     if !has_begun && another_lists(front, connection).await {
         return Ok(pages::reply(front, connection, None, &[]));
     }
-    let (keys, next) = query.walk(front, pages::partitions_from(front, from.partition), from).await?;
+    let database = connection.session.borrow().database;
+    let (keys, next) =
+        query.walk(front, database, pages::partitions_of(front, database, from.partition), from).await?;
     if !keys.is_empty() {
         front.sweepers.note_page(connection);
     }
@@ -126,7 +139,8 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
 /// Every map names a lister. But ioredis drops a node when its connection ends, and fetches no map, so it may keep any one.
 pub async fn another_lists(front: &Front, connection: &Connection) -> bool {
     let drops_nodes = connection.session.borrow().is_ioredis();
-    connection.port == Port::Cluster && !drops_nodes && !front.backend.lists_keys().await
+    let follows_map = connection.port == Port::Cluster && !connection.session.borrow().has_selected();
+    follows_map && !drops_nodes && !front.backend.lists_keys().await
 }
 
 #[cfg(test)]

@@ -1,11 +1,14 @@
 //! What is done with each request: keyed commands are admitted or redirected, and the rest are answered here.
 
 mod access;
+mod blocking;
 mod clients;
 mod cluster;
 mod cluster_scan;
 mod common;
+mod databases;
 mod dispatch;
+mod functions;
 mod greeting;
 mod keyed;
 mod keyspace;
@@ -16,6 +19,7 @@ mod scripts;
 mod server;
 mod session;
 mod spanning;
+mod subscribing;
 mod transaction;
 mod watch;
 

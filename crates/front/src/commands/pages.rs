@@ -1,9 +1,10 @@
 //! Listing keys a page at a time, in the order of partition and hash, which no write or move disturbs.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tenure_commands::{Pattern, quote, type_named};
+use tenure_commands::{Database, Pattern, quote, type_named};
 use tenure_orders::PartitionId;
 use tenure_resp::{Request, SLOT_COUNT, Value, parse_integer};
 
@@ -33,6 +34,20 @@ pub struct Page {
 
 pub fn partitions_from(front: &Front, first: PartitionId) -> impl Iterator<Item = PartitionId> + use<> {
     first..front.layout.partitions
+}
+
+/// Those from `first` on that may have keys of the database.
+pub fn partitions_of(front: &Front, database: Database, first: PartitionId) -> Range<PartitionId> {
+    match database.slot().map(|slot| front.layout.partition_of(slot)) {
+        Some(only) => first.max(only)..only + 1,
+        None => first..front.layout.partitions,
+    }
+}
+
+/// Its name there, if the stored key is the database's.
+pub fn name_in(database: Database, stored: &Bytes) -> Option<Bytes> {
+    let (own, name) = Database::of(stored);
+    (own == database).then(|| stored.slice_ref(name))
 }
 
 pub fn first_slot(front: &Front, partition: PartitionId) -> u16 {
@@ -90,6 +105,7 @@ impl<'a> Query<'a> {
     pub async fn walk(
         &self,
         front: &Rc<Front>,
+        database: Database,
         partitions: impl Iterator<Item = PartitionId>,
         from: Position,
     ) -> Result<(Vec<Bytes>, Option<Position>), Bytes> {
@@ -103,7 +119,7 @@ impl<'a> Query<'a> {
             }
             let page = read_page(front, start, self.count - keys.len() as u32, self.kind).await?;
             bytes += page.keys.iter().map(Bytes::len).sum::<usize>();
-            keys.extend(page.keys);
+            keys.extend(page.keys.iter().filter_map(|key| name_in(database, key)));
             if let Some(hash) = page.next_hash {
                 next = Some(Position { partition, hash });
                 break;

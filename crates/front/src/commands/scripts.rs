@@ -6,6 +6,7 @@ use tenure_commands::Call;
 use tenure_resp::SLOT_COUNT;
 use tenure_scripts::{Library, Precompiled};
 
+use super::common::cross_slot;
 use super::keyed;
 use crate::client::Connection;
 use crate::replies;
@@ -15,7 +16,7 @@ use tenure_orders::Work;
 pub fn eval(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
     let slot = match slot_of(&call) {
         Ok(slot) => slot.unwrap_or_else(|| any_slot(front)),
-        Err(rejection) => return replies::answer_now(front, connection, front.encode_error(rejection)),
+        Err(_) => return replies::answer_now(front, connection, cross_slot(front, connection)),
     };
     let prepare =
         if connection.session.borrow().is_ioredis() { Library::prepare_sent_once } else { Library::prepare };

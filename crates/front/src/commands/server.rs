@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_commands::{Call, Pattern, Rejection, ServerCommand};
+use tenure_commands::{Call, Database, Events, Pattern, Rejection, ServerCommand};
 use tenure_orders::{Step, Transaction, Work};
 use tenure_resp::{Limits, Reply, Request, parse_integer};
 
@@ -14,8 +14,10 @@ use super::common::{OK, Replied, encode, is, subcommand, unknown_subcommand};
 use crate::client::{Connection, Port};
 use crate::heat::Hottest;
 use crate::metrics;
+use crate::routing::catalog;
 use crate::routing::{MALFORMED_REPLY, ask};
 use crate::state::Front;
+use crate::state::catalog::EVENTS;
 use crate::state::slow_log;
 
 /// The Redis version whose protocol this is, for clients that choose features by it.
@@ -24,8 +26,19 @@ const HOTTEST_SHOWN: usize = 10;
 const TIME_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The commands whose replies depend on the request alone.
-pub fn answer_stateless(command: ServerCommand, request: &Request, reply: &mut Reply<'_>) {
-    tenure_commands::answer_stateless(command, request, || unreachable!("TIME must be confirmed"), reply);
+pub fn answer_stateless(
+    connection: &Connection,
+    command: ServerCommand,
+    request: &Request,
+    reply: &mut Reply<'_>,
+) {
+    tenure_commands::answer_stateless(
+        command,
+        request,
+        connection.session.borrow().database,
+        || unreachable!("TIME must be confirmed"),
+        reply,
+    );
 }
 
 /// `TIME`. Clients make deadlines of it, so it counts a pause of this machine (S11).
@@ -47,11 +60,33 @@ pub async fn time(front: &Rc<Front>, connection: &Connection, _: &Call) -> Repli
 
 const MOST_PATTERNS: usize = 128;
 
-pub fn config(front: &Front, request: &Request, reply: &mut Reply<'_>) {
+/// Only `notify-keyspace-events` can be set, and it is the cluster's.
+pub async fn config(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
+    let request = call.request();
     if is(request, 1, "set") {
-        return reply
-            .error("ERR settings cannot be changed while running: restart the node with other flags");
+        if request.argument_count() != 4 || !is(request, 2, EVENTS) {
+            return Err(front.encode_error(
+                "ERR settings cannot be changed while running: restart the node with other flags",
+            ));
+        }
+        let events = Events::parse(request.argument(3)).ok_or_else(|| {
+            front.encode_error(format_args!(
+                "ERR CONFIG SET failed (possibly related to argument '{EVENTS}') - Invalid event class character. Use 'Ag$lshzxeKEtmdn'."
+            ))
+        })?;
+        let field = || (EVENTS.into(), Some(events.to_string().into()));
+        return catalog::change(front, |now| Ok(Vec::from_iter((now.events != events).then(field))))
+            .await
+            .map(|()| OK);
     }
+    let names_events =
+        |text: &[u8]| Pattern::new(&text.to_ascii_lowercase()).is_ok_and(|it| it.matches(EVENTS.as_bytes()));
+    let is_wanted = request.arguments_from(2).take(MOST_PATTERNS).any(names_events);
+    let events = if is_wanted { catalog::current(front).await?.events } else { Events::default() };
+    Ok(encode(front, connection, |reply| report_settings(front, request, events, reply)))
+}
+
+fn report_settings(front: &Front, request: &Request, events: Events, reply: &mut Reply<'_>) {
     if !is(request, 1, "get") {
         return reply.error(Rejection::unknown_subcommand(request));
     }
@@ -60,9 +95,10 @@ pub fn config(front: &Front, request: &Request, reply: &mut Reply<'_>) {
         ("appendfsync", "always".to_owned()),
         ("appendonly", "yes".to_owned()),
         ("cluster-require-full-coverage", "no".to_owned()),
-        ("databases", "1".to_owned()),
+        ("databases", Database::COUNT.to_string()),
         ("maxclients", front.config.max_clients.to_string()),
         ("maxmemory-policy", "noeviction".to_owned()),
+        (EVENTS, events.to_string()),
         ("proto-max-bulk-len", front.config.max_value_bytes.to_string()),
         ("client-query-buffer-limit", Limits::DEFAULT.request_bytes.to_string()),
         ("save", String::new()),

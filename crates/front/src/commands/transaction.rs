@@ -5,12 +5,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use tenure_commands::{Call, Rejection, ServerCommand};
-use tenure_resp::{Protocol, Reply, Request};
+use tenure_commands::{Call, Database, Message, OTHER_DATABASE, ServerCommand};
+use tenure_resp::{Reply, Request};
 use tenure_scripts::Library;
 
-use super::common::{OK, encode, reject};
-use super::{keyed, scripts, server, watch};
+use super::common::{OK, cross_slot, encode, reject};
+use super::{functions, keyed, scripts, server, watch};
 use crate::client::{Connection, Pending};
 use crate::replies;
 use crate::state::Front;
@@ -31,13 +31,31 @@ pub fn begin_or_drop(front: &Front, connection: &Connection, command: ServerComm
 }
 
 pub fn queue(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
-    let request = call.request();
+    let (request, database) = (call.request(), connection.session.borrow().database);
+    let abort = |error| {
+        connection.session.borrow_mut().transaction.abort();
+        replies::answer_now(front, connection, error);
+    };
+    if functions::is_call(&call) {
+        match functions::catalog_for(front, connection, &call) {
+            Some(Ok(_)) => {}
+            Some(Err(error)) => return abort(error),
+            None => return,
+        }
+    }
     let slot = match call.server_command() {
         None | Some(ServerCommand::Eval) => match scripts::slot_of(&call) {
             Ok(slot) => slot,
-            Err(rejection) => return reject(front, connection, rejection),
+            Err(_) => return abort(cross_slot(front, connection)),
         },
-        Some(command) if command.is_stateless() || command == ServerCommand::Script => None,
+        // The commands behind it would run in the wrong database.
+        Some(ServerCommand::Select)
+            if Database::parse(request.argument(1)).is_ok_and(|it| it != database) =>
+        {
+            return reject(front, connection, OTHER_DATABASE);
+        }
+        Some(ServerCommand::Script | ServerCommand::Publish) => None,
+        Some(command) if command.is_stateless() => None,
         Some(_) => {
             let name = call.command().name;
             return reject(
@@ -85,7 +103,7 @@ pub fn exec(front: &Rc<Front>, connection: &Rc<Connection>) {
         return reject(front, connection, error);
     }
     if pending.crosses_slots {
-        return reject(front, connection, Rejection::CrossSlot);
+        return replies::answer_now(front, connection, cross_slot(front, connection));
     }
     if watch_has_failed && let Some(error) = watch::prohibition(front, connection) {
         // A null would have it try again for ever, if it overlooked the error in a pipeline.
@@ -98,9 +116,10 @@ pub fn exec(front: &Rc<Front>, connection: &Rc<Connection>) {
     let has_script_command = calls.iter().any(|call| call.server_command() == Some(ServerCommand::Script));
     let changes_scripts = has_script_command || !library.has_all_of(&pending.precompiled);
     let draft = changes_scripts.then(|| (library.draft(), calls.clone()));
-    let (scripts, protocol) =
-        (draft.as_ref().map_or(library, |draft| &draft.0), connection.session.borrow().protocol);
-    let steps = calls.into_iter().map(|call| step_of(call, scripts, &mut pending, protocol));
+    let scripts = draft.as_ref().map_or(library, |draft| &draft.0);
+    let publishes = calls.iter().filter(|call| call.server_command() == Some(ServerCommand::Publish));
+    let messages = Vec::from_iter(publishes.map(|call| Message::of(call.request())));
+    let steps = calls.into_iter().map(|call| step_of(front, connection, call, scripts, &mut pending));
     let steps = match steps.collect::<Result<Vec<_>, _>>() {
         Ok(steps) => steps,
         Err(error) => return reject(front, connection, error),
@@ -110,14 +129,14 @@ pub fn exec(front: &Rc<Front>, connection: &Rc<Connection>) {
         // Only a redirect or a refusal can stop it now, and a lone `EVAL` leaves its script through those too.
         changes.calls.iter().for_each(|call| keep_script(call, &changes.precompiled, library));
     }
-    let needs_store = || steps.iter().any(|step| !matches!(step, Step::Answered(_)));
+    let needs_store = || !messages.is_empty() || steps.iter().any(|step| !matches!(step, Step::Answered(_)));
     if let Some(slot) = pending.slot.or_else(|| needs_store().then(|| scripts::any_slot(front))) {
         if script_changes.is_some() {
             // A later request may name a script that this loads.
             connection.raise_barrier();
         }
         let mut transaction = Transaction::new(pending.watched, steps);
-        transaction.script_changes = script_changes;
+        (transaction.script_changes, transaction.messages) = (script_changes, messages);
         return keyed::admit(
             front,
             connection,
@@ -147,22 +166,27 @@ pub fn refuse_exec(front: &Front, connection: &Rc<Connection>) {
 
 /// Charges the transaction for what the step holds beyond its request.
 fn step_of(
+    front: &Front,
+    connection: &Connection,
     call: Call,
     scripts: &Library,
     pending: &mut Pending,
-    protocol: Protocol,
 ) -> Result<Step, &'static str> {
     let (request_bytes, mut answer) = (call.request().frame().len(), BytesMut::new());
-    let reply = &mut Reply::new(&mut answer, protocol);
+    let reply = &mut Reply::new(&mut answer, connection.session.borrow().protocol);
     match call.server_command() {
         None => return Ok(Step::Call(call)),
         Some(ServerCommand::Time) => return Ok(Step::Time),
         Some(ServerCommand::Eval) => {
-            let eval = Box::new(scripts.prepare(call, &pending.precompiled));
+            let eval = Box::new(match functions::is_call(&call) {
+                true => front.catalog.latest.borrow().functions.prepare(call),
+                false => scripts.prepare(call, &pending.precompiled),
+            });
             return pending.grow(eval.bytes() - request_bytes).map(|()| Step::Eval(eval));
         }
         Some(ServerCommand::Script) => scripts.answer(call.request(), &pending.precompiled, reply),
-        Some(command) => server::answer_stateless(command, call.request(), reply),
+        Some(ServerCommand::Publish) => reply.raw(&front.outbox.blank),
+        Some(command) => server::answer_stateless(connection, command, call.request(), reply),
     }
     pending.grow(answer.len().saturating_sub(request_bytes)).map(|()| Step::Answered(answer.freeze()))
 }

@@ -14,7 +14,7 @@ use bytes::{Buf, Bytes};
 use tenure_commands::Call;
 use tenure_resp::Protocol;
 
-use super::common::{OK, Replied};
+use super::common::{OK, Replied, cross_slot};
 use super::keyed;
 use crate::client::{Connection, Habit, Pending, Port, Session};
 use crate::replies::refuse;
@@ -81,7 +81,7 @@ pub fn prohibition(front: &Front, connection: &Connection) -> Option<Bytes> {
 }
 
 pub async fn watch(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
-    let slot = call.slot().map_err(|rejection| front.encode_error(rejection))?;
+    let slot = call.slot().map_err(|_| cross_slot(front, connection))?;
     let (ticket, work) = (connection.last_ticket(), Work::Versions(Box::new(call.clone())));
     let outcome = match keyed::refusal(front, connection, slot, ticket, &work) {
         Some(refusal) => Err(refusal),

@@ -14,6 +14,7 @@ use tenure_orders::{Answer, Answered, Failure, NodeId, Route};
 use super::{cut_off, receiving, sending};
 use crate::channel::Channel;
 use crate::config::Credentials;
+use crate::news;
 use crate::replies::settle_forwarded;
 use crate::state::Front;
 
@@ -43,12 +44,15 @@ pub async fn dial(front: &Front, channel: &Channel, node: NodeId, address: &str)
             sending::vouch(front, channel),
             sending::pulse(channel),
         );
-        let receive =
-            try_join(receiving::receive(front, channel, &stream), receiving::take_answers(front, channel));
+        let receive = try_join(
+            receiving::receive(front, channel, node, &stream),
+            receiving::take_answers(front, channel),
+        );
         try_join3(receive, send, cut_off::announce(front, channel, node)).await
     };
     let Err(failure) = try_join(converse, notice_silence(front, channel, node)).await;
     hooks::probe("front: a channel to another node failed");
+    news::note_break(front, node);
     for (mut operation, has_left) in channel.close() {
         // Else each try at a node beyond a split would add seconds to the time for which work is held.
         operation.held_since = operation.held_since.or(channel.quiet_since.get());

@@ -7,16 +7,22 @@ use tenure_host::{Stream, now, timeout};
 use tenure_orders::gauge::Charge;
 use tenure_orders::link::{Reader, WINDOW_BYTES, long_bytes};
 use tenure_orders::wire::{self, Head, ToFront};
-use tenure_orders::{Answered, FREE_REPLY_BYTES, Failure};
+use tenure_orders::{Answered, FREE_REPLY_BYTES, Failure, NodeId};
 
 use crate::channel::Channel;
+use crate::news::hear;
 use crate::replies::settle_forwarded;
 use crate::state::Front;
 
 /// An answer waits for room for no longer, so that its owner does not give this front up.
 const ANSWERS_PATIENCE: Duration = Duration::from_secs(2);
 
-pub async fn receive(front: &Front, channel: &Channel, stream: &Stream) -> Result<Infallible, Failure> {
+pub async fn receive(
+    front: &Front,
+    channel: &Channel,
+    node: NodeId,
+    stream: &Stream,
+) -> Result<Infallible, Failure> {
     let (mut reader, time_slice) =
         (Reader::new(stream, || channel.heard_at.set(now())), &front.channels.receiving);
     loop {
@@ -43,6 +49,7 @@ pub async fn receive(front: &Front, channel: &Channel, stream: &Stream) -> Resul
                     channel.activity.notify();
                 }
             }
+            ToFront::News(news) => hear(front, Some(node), *news),
             ToFront::Doubt { id } => {
                 channel.doubted.borrow_mut().push((id, channel.with_write(id, |write| write.serial)));
                 channel.activity.notify();

@@ -1,17 +1,22 @@
 //! Taking an operation back from its lane, and giving its answer to whoever waits for it.
 
+use std::rc::Rc;
+
 use bytes::Bytes;
 use tenure_host::hooks;
-use tenure_orders::{Answer, Answered, Order, Work};
+use tenure_orders::news::take_postscript;
+use tenure_orders::{Answer, Answered, Order, Transaction, Work};
 use tenure_resp::Reply;
 
 use super::client;
 use super::covers::end_covers;
 use super::refusals::refuse;
 use super::timing::note_latency;
+use crate::client::{Connection, Ticket};
 use crate::escort::Escort;
 use crate::operation::{Operation, Origin};
 use crate::state::Front;
+use crate::state::outbox::Committed;
 
 const OVERTAKEN: Bytes = Bytes::from_static(
     b"-TRYAGAIN the key was written while this write was on a slow way to its owner; nothing was changed\r\n",
@@ -135,6 +140,9 @@ fn give(front: &Front, mut answered: Answered<Operation>) {
                 front.counters.unknown_outcomes.add();
             }
             match long_value {
+                None if !matches!(order.work, Work::Call(_)) => {
+                    answer_after_messages(front, connection, *ticket, &order.work, reply)
+                }
                 None => client::answer(front, connection, *ticket, reply),
                 Some(value) => client::answer_in_parts(front, connection, *ticket, reply, *value),
             }
@@ -150,6 +158,27 @@ fn give(front: &Front, mut answered: Answered<Operation>) {
             awaited.answered.notify();
         }
     }
+}
+
+/// S36, for work that may have published.
+fn answer_after_messages(
+    front: &Front,
+    connection: &Rc<Connection>,
+    ticket: Ticket,
+    work: &Work,
+    mut reply: Bytes,
+) {
+    let mut messages = take_postscript(&mut reply).unwrap_or_default();
+    let from_scripts = messages.len();
+    if let Work::Transaction(transaction) = work
+        && Transaction::has_committed(&reply)
+    {
+        messages.extend_from_slice(&transaction.messages);
+    }
+    if messages.is_empty() {
+        return client::answer(front, connection, ticket, reply);
+    }
+    front.outbox.add(Committed { connection: connection.clone(), ticket, reply, messages, from_scripts });
 }
 
 /// See `client::overtaking`.

@@ -11,12 +11,12 @@ use crate::client::Connection;
 use crate::latency::Timing;
 use crate::operation::{Awaited, Operation, Origin};
 use crate::state::Front;
-use tenure_orders::{Answer, Work};
+use tenure_orders::{Answer, Order, Work};
 
 pub const MALFORMED_REPLY: Bytes = Bytes::from_static(b"-ERR the owner's reply is malformed\r\n");
 /// Has `work` done wherever `slot` is served. Gives its reply, or the error reply to pass on.
 pub async fn ask(front: &Rc<Front>, slot: u16, work: Work) -> Result<Value, Bytes> {
-    ask_in(front, tenure_host::random() as u64, slot, work, Awaited::default()).await
+    ask_in(front, tenure_host::random() as u64, slot, work, None).await
 }
 
 /// As [`ask`], for a write that must not land once its `client` has gone on without it.
@@ -26,14 +26,7 @@ pub async fn ask_for(
     slot: u16,
     work: Work,
 ) -> Result<Value, Bytes> {
-    ask_in(
-        front,
-        client.session_id,
-        slot,
-        work,
-        Awaited { client: Some(client.clone()), ..Awaited::default() },
-    )
-    .await
+    ask_in(front, client.session_id, slot, work, Some(client)).await
 }
 
 async fn ask_in(
@@ -41,18 +34,25 @@ async fn ask_in(
     session: u64,
     slot: u16,
     work: Work,
-    awaited: Awaited,
+    client: Option<&Rc<Connection>>,
 ) -> Result<Value, Bytes> {
-    let awaited = Rc::new(awaited);
+    match ask_as(front, front.order(work, Protocol::Resp2, slot, session), client).await {
+        error if error.starts_with(b"-") => Err(error),
+        reply => ReplyParser::default().parse(&mut reply.into()).ok().flatten().ok_or(MALFORMED_REPLY),
+    }
+}
+
+/// Gives the reply as it is, or the refusal.
+pub async fn ask_as(front: &Rc<Front>, order: Order, client: Option<&Rc<Connection>>) -> Bytes {
+    let awaited = Rc::new(Awaited { client: client.cloned(), ..Awaited::default() });
     let answered = awaited.answered.notified();
-    let (order, origin) = (front.order(work, Protocol::Resp2, slot, session), Origin::Task(awaited.clone()));
-    submit(front, Operation::new(order, origin, front.lanes.next_serial(), Timing::of_step()));
+    submit(
+        front,
+        Operation::new(order, Origin::Task(awaited.clone()), front.lanes.next_serial(), Timing::of_step()),
+    );
     answered.await;
     match awaited.answer.take() {
-        Some(Answer::Reply(reply)) if !reply.starts_with(b"-") => {
-            ReplyParser::default().parse(&mut reply.into()).ok().flatten().ok_or(MALFORMED_REPLY)
-        }
-        Some(Answer::Reply(error) | Answer::Refused(error)) => Err(error),
+        Some(Answer::Reply(reply) | Answer::Refused(reply)) => reply,
         _ => unreachable!("returned work is sent again, and an unknown outcome is told as an error"),
     }
 }
@@ -62,5 +62,5 @@ async fn ask_in(
 pub async fn probe(front: &Rc<Front>, session: u64, slot: u16, keys: &[&[u8]]) -> Result<(), Bytes> {
     let exists = Call::new(Request::from_arguments(&[&[&b"EXISTS"[..]], keys].concat()));
     let work = Work::Call(exists.expect("EXISTS takes any keys"));
-    ask_in(front, session, slot, work, Awaited::default()).await.map(drop)
+    ask_in(front, session, slot, work, None).await.map(drop)
 }

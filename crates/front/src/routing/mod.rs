@@ -2,6 +2,7 @@
 
 mod ask;
 mod bars;
+pub mod catalog;
 mod changes;
 mod destination;
 mod doubts;
@@ -16,7 +17,7 @@ use tenure_host::spawn;
 
 use crate::state::Front;
 
-pub use ask::{MALFORMED_REPLY, ask, ask_for, probe};
+pub use ask::{MALFORMED_REPLY, ask, ask_as, ask_for, probe};
 pub use changes::{connect_to_watched_nodes, follow_presences, follow_routes};
 pub use destination::{moved, redirect, relay_for};
 pub use given_up::{HALF_CLOSE, STALE, gives_up_waiting, is_given_up};

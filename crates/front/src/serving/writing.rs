@@ -74,6 +74,9 @@ fn write(front: &Rc<Front>, connection: &Rc<Connection>) {
     if let Some(read) = due {
         routing::submit(front, read);
     }
+    if connection.publishing.sent_below != connection.publishing.taken_below {
+        connection.publishing.progressed.notify();
+    }
     if connection.withholds_replies() {
         return;
     }

@@ -22,6 +22,7 @@ pub struct Counters {
     pub connections: Counter,
     pub rejected_connections: Counter,
     pub shed_connections: Counter,
+    pub subscriber_gaps: Counter,
     pub failed_logins: Counter,
     pub login_timeouts: Counter,
     pub denied_commands: Counter,

@@ -1,15 +1,20 @@
 //! A front's state. The layers above act on it.
 
+pub mod catalog;
 pub mod channels;
 pub mod counters;
 pub mod doubts;
+pub mod feeds;
 mod glide_names;
 pub mod lanes;
 mod last_writes;
 pub mod maps;
+pub mod outbox;
 pub mod placement;
 pub mod slow_log;
+pub mod subscriptions;
 mod sweepers;
+pub mod waiters;
 pub mod waking;
 
 use std::cell::{Cell, RefCell};
@@ -21,16 +26,21 @@ use tenure_host::{Instant, Signal, now};
 use tenure_orders::{Layout, Order, Routes, Scratch, Work};
 use tenure_resp::{Protocol, Reply};
 
+use self::catalog::CatalogCopy;
 use self::channels::Channels;
 use self::counters::Counters;
 use self::doubts::Doubts;
+use self::feeds::Feeds;
 use self::glide_names::GlideNames;
 use self::lanes::Lanes;
 use self::last_writes::LastWrites;
 use self::maps::Maps;
+use self::outbox::Outbox;
 use self::placement::Placement;
 use self::slow_log::SlowLog;
+use self::subscriptions::Subscriptions;
 use self::sweepers::Sweepers;
+use self::waiters::Waiters;
 use self::waking::Waking;
 use crate::backend::Backend;
 use crate::client::{Clients, Connection};
@@ -56,6 +66,12 @@ pub struct Front {
     pub(crate) last_writes: LastWrites,
     pub(crate) channels: Channels,
     pub(crate) doubts: Doubts,
+    pub(crate) feeds: Feeds,
+    pub(crate) topics_changed: Signal,
+    pub(crate) waiters: Waiters,
+    pub(crate) subscriptions: Subscriptions,
+    pub(crate) outbox: Outbox,
+    pub(crate) catalog: CatalogCopy,
     pub(crate) waking: Waking,
     pub(crate) maps: Maps,
     pub(crate) glide_names: GlideNames,
@@ -83,6 +99,12 @@ impl Front {
             last_writes: LastWrites::default(),
             channels: Channels::new(),
             doubts: Doubts::default(),
+            feeds: Feeds::default(),
+            topics_changed: Signal::default(),
+            waiters: Waiters::default(),
+            subscriptions: Subscriptions::default(),
+            outbox: Outbox::new(),
+            catalog: CatalogCopy::default(),
             waking: Waking::default(),
             maps: Maps::default(),
             glide_names: GlideNames::default(),

@@ -39,7 +39,7 @@ fn a_client_can_shake_hands_in_either_protocol() {
     }
     let listed = wire.call("CLIENT LIST NAME me");
     assert!([" name=me ", " db=0 "].iter().all(|field| listed.as_text().unwrap().contains(field)));
-    for command in ["CLIENT MAINT_NOTIFICATIONS on", "SELECT 1", "NONSENSE", "GET", "CONFIG SET save 1"] {
+    for command in ["CLIENT MAINT_NOTIFICATIONS on", "SELECT 16", "NONSENSE", "GET", "CONFIG SET save 1"] {
         assert_eq!(error_code(&wire.call(command)), Some("ERR"), "{command}");
     }
     assert_eq!(field(&wire.call("CONFIG GET append*"), "appendonly"), &bulk("yes"));

@@ -5,8 +5,9 @@ use tenure_resp::{Reply, Request};
 
 use super::{ENDS, List, direction};
 use crate::collection::MEMBERS;
-use crate::failure::{Failure, Outcome};
-use crate::keyed::arguments::{PopFromAny, check_timeout, found_nothing, from_end, part_of, pop_count};
+use crate::database::plain_name;
+use crate::failure::Outcome;
+use crate::keyed::arguments::{PopFromAny, found_nothing, from_end, part_of, pop_count, timeout_ms};
 use crate::{Rejection, Scope};
 
 pub(crate) fn push<const END: bool>(
@@ -54,12 +55,12 @@ pub(crate) fn bpop<const END: bool>(
     reply: &mut Reply<'_>,
 ) -> Outcome {
     let key_count = request.argument_count() - 2;
-    check_timeout(request.argument(key_count + 1))?;
+    timeout_ms(request.argument(key_count + 1))?;
     let Some(key) = (0..key_count).find(|&key| keys.get(key).is_some()) else {
         return found_nothing(true, keys, reply);
     };
     reply.array(2);
-    reply.bulk(request.argument(1 + key));
+    reply.bulk(plain_name(request.argument(1 + key)));
     take(key, direction(END), None, keys, reply)
 }
 
@@ -71,13 +72,13 @@ pub(crate) fn lmpop<const BLOCKS: bool>(
     let at = 1 + usize::from(BLOCKS);
     let PopFromAny { key_count, direction, count } = PopFromAny::parse(request, at, ENDS)?;
     if BLOCKS {
-        check_timeout(request.argument(1))?;
+        timeout_ms(request.argument(1))?;
     }
     let Some(key) = (0..key_count).find(|&key| keys.get(key).is_some()) else {
         return found_nothing(BLOCKS, keys, reply);
     };
     reply.array(2);
-    reply.bulk(request.argument(at + 1 + key));
+    reply.bulk(plain_name(request.argument(at + 1 + key)));
     take(key, direction, Some(count), keys, reply)
 }
 
@@ -118,11 +119,13 @@ fn move_one(
     keys: &mut Scope<'_>,
     reply: &mut Reply<'_>,
 ) -> Outcome {
-    timeout.map(check_timeout).transpose()?;
+    timeout.map(timeout_ms).transpose()?;
     let mut source = List::open(keys, 0)?;
-    if source.count() == 0 {
+    if source.count() == 0 && timeout.is_some() && keys.is_alone {
+        return found_nothing(true, keys, reply);
+    } else if source.count() == 0 {
         reply.null();
-        return if timeout.is_some() && keys.is_alone { Err(Failure::WouldWait) } else { Ok(()) };
+        return Ok(());
     }
     let indices = part_of(0..source.count(), from, 0, 1);
     let element = source.elements(indices.clone(), from)?.next().ok_or(Error::Damaged)??.to_vec();

@@ -5,10 +5,9 @@ use tenure_resp::{Reply, Request};
 
 use super::{Scored, SortedSet, direction, reply_member, reply_members, reply_score};
 use crate::Scope;
+use crate::database::plain_name;
 use crate::failure::{Failure, Outcome};
-use crate::keyed::arguments::{
-    Arguments, PopFromAny, check_timeout, float, found_nothing, part_of, pop_count,
-};
+use crate::keyed::arguments::{Arguments, PopFromAny, float, found_nothing, part_of, pop_count, timeout_ms};
 
 #[derive(Default)]
 pub(in crate::keyed) struct Adding {
@@ -128,13 +127,13 @@ pub(crate) fn bzpop<const END: bool>(
     reply: &mut Reply<'_>,
 ) -> Outcome {
     let key_count = request.argument_count() - 2;
-    check_timeout(request.argument(key_count + 1))?;
+    timeout_ms(request.argument(key_count + 1))?;
     let Some((key, mut set)) = first_with_members(keys, key_count)? else {
         return found_nothing(true, keys, reply);
     };
     let ranks = part_of(0..set.count(), direction(END), 0, 1);
     reply.array(3);
-    reply.bulk(request.argument(1 + key));
+    reply.bulk(plain_name(request.argument(1 + key)));
     reply_member(set.at(ranks.start)?, true, reply);
     set.remove_ranks(ranks)?;
     set.finish()?.store(keys)
@@ -148,14 +147,14 @@ pub(crate) fn zmpop<const BLOCKS: bool>(
     let at = 1 + usize::from(BLOCKS);
     let PopFromAny { key_count, direction, count } = PopFromAny::parse(request, at, ["min", "max"])?;
     if BLOCKS {
-        check_timeout(request.argument(1))?;
+        timeout_ms(request.argument(1))?;
     }
     let Some((key, mut set)) = first_with_members(keys, key_count)? else {
         return found_nothing(BLOCKS, keys, reply);
     };
     let ranks = part_of(0..set.count(), direction, 0, count);
     reply.array(2);
-    reply.bulk(request.argument(at + 1 + key));
+    reply.bulk(plain_name(request.argument(at + 1 + key)));
     reply_pairs(&set, ranks.clone(), direction, reply)?;
     set.remove_ranks(ranks)?;
     set.finish()?.store(keys)

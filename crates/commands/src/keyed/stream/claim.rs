@@ -5,6 +5,7 @@ use tenure_resp::{Reply, Request, parse_integer};
 
 use super::groups::{Group, Pending};
 use super::{Id, Stream, reply_entry};
+use crate::database::plain_name;
 use crate::failure::{Failure, Outcome, failure};
 use crate::keyed::arguments::Arguments;
 use crate::{Scope, quote};
@@ -14,7 +15,8 @@ const LOOKS_PER_CLAIM: u64 = 10;
 
 /// For a command that begins `key group`.
 fn open_group<'a>(request: &Request, keys: &'a Scope<'_>) -> Outcome<(Stream<'a>, Group)> {
-    let (stream, [key, name]) = (Stream::open(keys, 0)?, [1, 2].map(|at| quote(request.argument(at))));
+    let (stream, [key, name]) =
+        (Stream::open(keys, 0)?, [plain_name(request.argument(1)), request.argument(2)].map(quote));
     let group = stream.group(request.argument(2))?;
     Ok((stream, group.ok_or_else(|| failure!("NOGROUP No such key '{key}' or consumer group '{name}'"))?))
 }

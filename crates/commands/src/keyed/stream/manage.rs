@@ -4,6 +4,7 @@ use tenure_resp::{Reply, Request};
 
 use super::groups::Group;
 use super::{Id, Stream};
+use crate::database::plain_name;
 use crate::failure::{Failure, Outcome, failure};
 use crate::keyed::arguments::Arguments;
 use crate::{Scope, quote};
@@ -19,7 +20,7 @@ pub(super) fn misused(request: &Request) -> Failure {
 
 /// For a subcommand that begins `key group`.
 pub(super) fn named_group(stream: &Stream<'_>, request: &Request) -> Outcome<Group> {
-    let [key, group] = [2, 3].map(|at| quote(request.argument(at)));
+    let [key, group] = [plain_name(request.argument(2)), request.argument(3)].map(quote);
     stream
         .group(request.argument(3))?
         .ok_or_else(|| failure!("NOGROUP No such consumer group '{group}' for key name '{key}'"))

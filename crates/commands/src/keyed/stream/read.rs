@@ -9,9 +9,11 @@ use tenure_resp::{Protocol, Reply, Request, parse_integer};
 
 use super::groups::Pending;
 use super::{Id, Stream, reply_entries, reply_entry};
+use crate::database::plain_name;
 use crate::failure::{Failure, Outcome, failure};
 use crate::key_positions::first_stream;
-use crate::keyed::arguments::{Arguments, found_nothing};
+use crate::keyed::arguments::Arguments;
+use crate::waiting::would_wait;
 use crate::{Scope, quote};
 
 pub(crate) fn xlen(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -40,18 +42,18 @@ pub(crate) fn xrange<const IS_REVERSED: bool>(
 }
 
 #[derive(Default)]
-struct Reading<'a> {
+pub(crate) struct Reading<'a> {
     /// With the consumer's name.
-    group: Option<(&'a [u8], &'a [u8])>,
+    pub group: Option<(&'a [u8], &'a [u8])>,
     limit: u64,
-    blocks: bool,
+    pub timeout_ms: Option<u64>,
     needs_no_acknowledgement: bool,
     /// The position of the first key.
     first: usize,
 }
 
 impl<'a> Reading<'a> {
-    fn parse(request: &'a Request, in_group: bool) -> Outcome<Reading<'a>> {
+    pub fn parse(request: &'a Request, in_group: bool) -> Outcome<Reading<'a>> {
         let (mut reading, mut arguments) =
             (Reading { limit: u64::MAX, ..Reading::default() }, Arguments::from(request, 1));
         loop {
@@ -70,7 +72,7 @@ impl<'a> Reading<'a> {
                 (b"block", 1..) => match parse_integer(arguments.operand()?) {
                     None => return Err(Failure::Other("timeout is not an integer or out of range")),
                     Some(..0) => return Err(Failure::Other("timeout is negative")),
-                    Some(_) => reading.blocks = true,
+                    Some(ms) => reading.timeout_ms = Some(ms as u64),
                 },
                 (b"group", 2..) | (b"noack", _) if !in_group => {
                     let name = option.to_ascii_uppercase();
@@ -96,7 +98,7 @@ impl<'a> Reading<'a> {
         if let Some((group, _)) = self.group
             && stream.group(group)?.is_none()
         {
-            let (key, group) = (quote(key), quote(group));
+            let (key, group) = (quote(plain_name(key)), quote(group));
             return Err(failure!(
                 "NOGROUP No such key '{key}' or consumer group '{group}' in XREADGROUP with GROUP option"
             ));
@@ -181,20 +183,23 @@ pub(crate) fn xread<const IN_GROUP: bool>(
         starts.push((name, reading.start(name, request.argument(reading.first + count + key), stream)?));
     }
     let (mut parts, mut found) = (BytesMut::new(), 0);
-    for (name, start) in starts {
+    for &(name, start) in &starts {
         let mut part = Reply::new(&mut parts, reply.protocol());
         let before = part.position();
         if part.protocol() == Protocol::Resp2 {
             part.array(2);
         }
-        part.bulk(name);
+        part.bulk(plain_name(name));
         match reading.read(streams.get_mut(name).expect("it was opened"), start, keys, &mut part)? {
             true => found += 1,
             false => part.rewind(before),
         }
     }
     match (found, reply.protocol()) {
-        (0, _) => found_nothing(reading.blocks, keys, reply)?,
+        (0, _) if reading.timeout_ms.is_some() && keys.is_alone => {
+            would_wait(starts.iter().filter_map(|&(_, start)| start), reply)
+        }
+        (0, _) => reply.null_array(),
         (_, Protocol::Resp2) => reply.array(found),
         (_, Protocol::Resp3) => reply.map(found),
     }

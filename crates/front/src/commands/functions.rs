@@ -1,0 +1,130 @@
+//! `FUNCTION` and `FCALL`. Libraries are in the catalog, so they belong to the cluster, and are saved like any key.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tenure_commands::{Call, Pattern, quote};
+use tenure_host::spawn;
+use tenure_orders::Work;
+use tenure_resp::Protocol;
+use tenure_scripts::Functions;
+
+use super::common::{OK, Replied, SYNTAX_ERROR, cross_slot, encode, subcommand, unknown_subcommand};
+use super::{keyed, scripts};
+use crate::client::{Connection, Port};
+use crate::replies;
+use crate::routing::{ask_as, catalog};
+use crate::state::Front;
+use crate::state::catalog::Catalog;
+
+/// The catalog, for a request that has just been read or unparked. If the front's copy is too old, the request is parked
+/// until that has been renewed.
+pub fn catalog_for(
+    front: &Rc<Front>,
+    connection: &Rc<Connection>,
+    call: &Call,
+) -> Option<Result<Rc<Catalog>, Bytes>> {
+    let renewal = connection.session.borrow_mut().catalog_renewal.take();
+    let renewed = renewal.map(|outcome| outcome.map(|()| front.catalog.latest.borrow().clone()));
+    let found = renewed.or_else(|| catalog::at_hand(front).map(Ok));
+    if found.is_none() {
+        // A place that gets no bytes keeps the connection waiting.
+        let ticket = connection.reserve(0, false);
+        connection.park(call.clone());
+        let (front, connection) = (front.clone(), connection.clone());
+        spawn(async move {
+            let outcome = catalog::current(&front).await.map(drop);
+            connection.session.borrow_mut().catalog_renewal = Some(outcome);
+            replies::answer(&front, &connection, ticket, Bytes::new());
+        });
+    }
+    found
+}
+
+pub fn is_call(call: &Call) -> bool {
+    call.command().name.starts_with("fcall")
+}
+
+pub fn call(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
+    let Ok(slot) = scripts::slot_of(&call) else {
+        return replies::answer_now(front, connection, cross_slot(front, connection));
+    };
+    match catalog_for(front, connection, &call) {
+        Some(Ok(catalog)) => {
+            let (eval, slot) =
+                (catalog.functions.prepare(call), slot.unwrap_or_else(|| scripts::any_slot(front)));
+            keyed::admit(front, connection, slot, eval.bytes(), Work::Eval(Box::new(eval)));
+        }
+        Some(Err(error)) => replies::answer_now(front, connection, error),
+        None => {}
+    }
+}
+
+/// A cluster client sends a change to every node, and expects each to succeed. So on the cluster port, one that has
+/// already been made is no error.
+pub async fn manage(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
+    let ((name, arguments), may_repeat) = (subcommand(call.request()), connection.port == Port::Cluster);
+    let (is, refuse) = (
+        |word: &[u8], option: &str| word.eq_ignore_ascii_case(option.as_bytes()),
+        |text| front.encode_error(text),
+    );
+    match (&name[..], &arguments[..]) {
+        (b"load", [options @ .., text]) => {
+            if let Some(unknown) = options.iter().find(|word| !is(word, "replace")) {
+                return Err(refuse(format!("ERR Unknown option given: {}", quote(unknown))));
+            }
+            let (name, trial) = Functions::trial(text).map_err(refuse)?;
+            scripts::note_compiling();
+            let order = front.order(
+                Work::Eval(Box::new(trial)),
+                Protocol::Resp2,
+                scripts::any_slot(front),
+                connection.session_id,
+            );
+            let listing = ask_as(front, order, None).await;
+            if listing.starts_with(b"-") {
+                return Err(listing);
+            }
+            let add = |catalog: &Catalog| match catalog.functions.has(&name, text) {
+                true if may_repeat || !options.is_empty() => Ok(Vec::new()),
+                _ => catalog.functions.adding(&name, text, &listing, !options.is_empty()).map_err(refuse),
+            };
+            catalog::change(front, add).await.map(|()| encode(front, connection, |reply| reply.bulk(name)))
+        }
+        (b"delete", [name]) => {
+            let remove = |catalog: &Catalog| {
+                let changes = Some(catalog.functions.removing(|other| other == *name));
+                changes
+                    .filter(|changes| may_repeat || !changes.is_empty())
+                    .ok_or_else(|| refuse("ERR Library not found".into()))
+            };
+            catalog::change(front, remove).await.map(|()| OK)
+        }
+        (b"flush", modes @ ([] | [_])) if modes.iter().all(|mode| is(mode, "sync") || is(mode, "async")) => {
+            catalog::change(front, |catalog| Ok(catalog.functions.removing(|_| true))).await.map(|()| OK)
+        }
+        (b"list", options) => {
+            let (mut options, mut pattern, mut with_code) = (options.iter(), &b"*"[..], false);
+            while let Some(option) = options.next() {
+                match option {
+                    _ if is(option, "withcode") => with_code = true,
+                    _ if is(option, "libraryname") => pattern = options.next().ok_or(SYNTAX_ERROR)?,
+                    _ => return Err(refuse(format!("ERR Unknown argument {}", quote(option)))),
+                }
+            }
+            let (pattern, catalog) = (
+                Pattern::new(pattern).map_err(|error| front.encode_error(error))?,
+                catalog::current(front).await?,
+            );
+            Ok(encode(front, connection, |reply| catalog.functions.list(&pattern, with_code, reply)))
+        }
+        (b"stats", []) => {
+            let catalog = catalog::current(front).await?;
+            Ok(encode(front, connection, |reply| catalog.functions.count(reply)))
+        }
+        // No function keeps a node busy: the budget ends it.
+        (b"kill", []) => Err(refuse("NOTBUSY No scripts in execution right now.".into())),
+        (b"load" | b"delete" | b"flush" | b"stats" | b"kill", _) => Err(SYNTAX_ERROR),
+        _ => Err(unknown_subcommand(front, call.request())),
+    }
+}

@@ -1,0 +1,198 @@
+//! Keeping a feed open from each partition that has wanted topics, wherever that goes.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::select;
+use tenure_host::{hooks, now, sleep, sleep_until, spawn, timeout};
+use tenure_orders::news::{Kind, Listening, Topic, WantedEvents};
+use tenure_orders::wire::Notice;
+use tenure_orders::{PartitionId, Work};
+use tenure_resp::{Value, key_slot};
+
+use super::hearing::break_off;
+use crate::routing::{ask, catalog};
+use crate::state::Front;
+use crate::state::feeds::{Feed, State};
+
+/// A node that sends feeds is asked this often whether it still does.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A partition's new owner can answer before the last news of its former one has come.
+const END_PATIENCE: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const TOPICS_PER_TUNING: usize = 1024;
+
+/// Any partition may have messages for it.
+pub fn is_everywhere(topic: &Topic) -> bool {
+    topic.kind == Kind::Pattern || topic.kind == Kind::Channel && topic.name.starts_with(b"__keyevent@")
+}
+
+/// A message comes from its channel's partition, and an event from its key's.
+pub fn partitions_of(front: &Front, topic: &Topic) -> Vec<PartitionId> {
+    if is_everywhere(topic) {
+        return (0..front.layout.partitions).collect();
+    }
+    let key = tenure_commands::key_of_events(&topic.name).filter(|_| topic.kind == Kind::Channel);
+    let slots = [key_slot(&topic.name)].into_iter().chain(key.map(|key| key_slot(&key)));
+    slots.map(|slot| front.layout.partition_of(slot)).collect()
+}
+
+/// What some feeds have yet to confirm.
+#[derive(Default)]
+pub struct Confirmations(BTreeMap<PartitionId, (Rc<Feed>, u64)>);
+
+impl Confirmations {
+    pub fn ask_again(&mut self) {
+        self.0.values_mut().for_each(|(feed, wanted)| *wanted = feed.check());
+    }
+
+    /// Until all have at the same moment.
+    pub async fn wait(&self) {
+        while let Some((feed, wanted)) = self.0.values().find(|(feed, wanted)| feed.confirmed.get() < *wanted)
+        {
+            feed.has_confirmed.until(|| feed.confirmed.get() >= *wanted).await;
+        }
+    }
+}
+
+/// From now on, this many clients want the topic.
+pub fn set_topic(front: &Rc<Front>, topic: &Topic, clients: u32, confirmations: &mut Confirmations) {
+    for partition in partitions_of(front, topic) {
+        let open = || {
+            let feed = Rc::new(Feed { partition, ..Feed::default() });
+            spawn(keep_tuned(front.clone(), feed.clone()));
+            feed
+        };
+        let feed = front.feeds.borrow_mut().entry(partition).or_insert_with(open).clone();
+        let wanted = feed.set(topic, clients);
+        confirmations.0.insert(partition, (feed, wanted));
+    }
+    front.topics_changed.notify();
+}
+
+async fn keep_tuned(front: Rc<Front>, feed: Rc<Feed>) {
+    let slot = front.layout.slots_of(feed.partition).start;
+    let send = |listening| ask(&front, slot, Work::Listening(Box::new(listening)));
+    let mut id = 0;
+    while !feed.topics.borrow().is_empty() {
+        let (wanted, before) = (feed.wanted.get(), feed.state.get());
+        let topics = topics_to_send(&feed);
+        let keys = Vec::from_iter(
+            topics.iter().filter(|(it, _)| it.kind == Kind::Key).map(|(it, _)| it.name.clone()),
+        );
+        let listening = if let State::Open { .. } = before {
+            Listening::Tune { feed: id, topics }
+        } else {
+            id = tenure_host::random() as u64;
+            feed.id.set(Some(id));
+            let after = if let State::HandedOver(epoch) = before { Some(epoch) } else { None };
+            Listening::Open { feed: id, after, events: wanted_events(&front), topics }
+        };
+        let is_all = feed.unsent.borrow().is_empty();
+        let answer = send(listening).await;
+        let has_ended = || feed.id.get().is_none();
+        if answer == Ok(Value::Integer(1)) {
+            // S34: the keys may have changed while no feed had them.
+            keys.iter()
+                .filter(|_| !hooks::sabotaged("S34.gap"))
+                .for_each(|key| front.waiters.note_change(key));
+            if is_all && !has_ended() {
+                feed.confirmed.set(wanted);
+                feed.has_confirmed.notify();
+            }
+        } else {
+            let has_subscribers =
+                feed.topics.borrow().keys().next().is_some_and(|topic| topic.kind != Kind::Key);
+            if answer.is_ok() && has_subscribers {
+                timeout(END_PATIENCE, feed.changed.until(has_ended)).await;
+            }
+            if !has_ended() {
+                break_off(&front, &feed);
+            }
+            if before == State::Closed {
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+        feed.changed.until(|| feed.confirmed.get() < feed.wanted.get()).await;
+    }
+    front.feeds.borrow_mut().remove(&feed.partition);
+    _ = send(Listening::Close { feed: id }).await;
+    feed.confirmed.set(u64::MAX);
+    feed.has_confirmed.notify();
+}
+
+fn topics_to_send(feed: &Feed) -> Vec<(Topic, u32)> {
+    let (topics, unsent) = (feed.topics.borrow(), &mut *feed.unsent.borrow_mut());
+    let counted = |topic: Topic| {
+        let clients = topics.get(&topic).copied().unwrap_or(0);
+        (topic, clients)
+    };
+    if let State::Open { .. } = feed.state.get() {
+        return std::iter::from_fn(|| unsent.pop_first()).take(TOPICS_PER_TUNING).map(counted).collect();
+    }
+    unsent.clear();
+    topics.keys().cloned().map(counted).collect()
+}
+
+/// An owner that is frozen or cut off ends no feed. So one is checked when the routes name another owner, and one of each
+/// node's every second.
+pub(super) async fn look_after_feeds(front: Rc<Front>) {
+    let mut round_at = now();
+    loop {
+        front.topics_changed.until(|| !front.feeds.borrow().is_empty()).await;
+        select(pin!(front.routes_changed().notified()), sleep_until(round_at)).await;
+        let (routes, mut one_each) = (front.routes(), BTreeMap::new());
+        for feed in front.feeds.borrow().values() {
+            let State::Open { node: Some(node), .. } = feed.state.get() else { continue };
+            if routes.route(feed.partition).is_some_and(|route| route.owner.id == node && !route.failed) {
+                one_each.insert(node, feed.clone());
+            } else {
+                feed.check();
+            }
+        }
+        ask_for_events(&front);
+        if now() >= round_at {
+            round_at = now() + CHECK_INTERVAL;
+            one_each.values().for_each(|feed| _ = feed.check());
+            for name in front.waiters.forget_idle() {
+                set_topic(&front, &Topic { kind: Kind::Key, name }, 0, &mut Confirmations::default());
+            }
+        }
+    }
+}
+
+fn wanted_events(front: &Front) -> WantedEvents {
+    let catalog = front.catalog.latest.borrow();
+    let wanted = WantedEvents { version: catalog.version, events: catalog.events.in_effect() };
+    if front.subscriptions.for_events.get() > 0 { wanted } else { WantedEvents::default() }
+}
+
+/// S38: every node is asked, since one must make a partition's events from the moment that it arrives.
+pub fn ask_for_events(front: &Front) {
+    let wanted = wanted_events(front);
+    if wanted == WantedEvents::default() {
+        return;
+    }
+    front.backend.want_events(wanted);
+    for node in front.routes().nodes.iter().filter(|node| node.alive && node.id != front.config.id) {
+        if let Some(channel) = front.channels.peer(node.id, &front.placement) {
+            channel.notices.borrow_mut().retain(|notice| !matches!(notice, Notice::Events(_)));
+            channel.notify(Notice::Events(wanted));
+        }
+    }
+}
+
+pub(super) async fn keep_events_coming(front: Rc<Front>) {
+    let mut asked = WantedEvents::default();
+    loop {
+        front.topics_changed.until(|| front.subscriptions.for_events.get() > 0).await;
+        if timeout(catalog::LEASE / 2, front.catalog.was_read.notified()).await.is_none() {
+            _ = catalog::renew(&front).await;
+        }
+        if std::mem::replace(&mut asked, wanted_events(&front)) != asked {
+            ask_for_events(&front);
+        }
+    }
+}
