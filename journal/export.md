@@ -28,6 +28,11 @@ Another Tenure gets what `restore` sends, whose versions void a late write. Valk
 It gets ordinary commands. `RESTORE` would be quicker, but streams and fields with deadlines need formats that differ between Valkey and Redis.
 `XCLAIM` ignores an entry that is pending and deleted, so each such entry is added, claimed and deleted again.
 
+## Measured
+
+One compute node, Valkey and the tool shared four busy cores; one run. At 30,000 `SET`s of 100 bytes a second the export was 0.1 s behind. A burst of 128,000 a second for 1.6 s put it 0.8 s behind.
+A sorted set of five million members took 27 s and 19 MiB, and arrived equal. Mapped files brought `backup` from 800 MB to 25 MiB, and `restore` from 560 MB to 26 MiB, counting only what the system cannot reclaim.
+
 ## Left undone
 
 - A gap ends the export. Copying only that partition again needs a list of its keys at the destination.

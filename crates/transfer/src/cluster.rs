@@ -7,6 +7,7 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use tenure_commands::Database;
 use tenure_resp::{SLOT_COUNT, Value};
 
 use crate::connection::{Connection, Endpoint, printable};
@@ -128,7 +129,11 @@ impl Cluster {
                 Ok(Peek {
                     last_slot: *last_slot as u16,
                     next_hash: (*next).try_into().ok(),
-                    found_keys: !keys.is_empty(),
+                    // `FLUSHALL` leaves the catalog.
+                    found_keys: keys
+                        .iter()
+                        .filter_map(Value::as_bytes)
+                        .any(|key| Database::of(key).0 != Database::SYSTEM),
                 })
             }
             (Value::Error(text), _) => bail!("cannot list the cluster's keys: {}", printable(text)),

@@ -105,6 +105,8 @@ fn change_at_random(server: &mut impl Server, random: &mut SmallRng, number: u32
 #[test]
 fn a_cluster_and_valkey_both_follow_through_a_join_a_kill_and_a_leave() {
     let (mut source, standby, valkey) = (Cluster::start(16), Cluster::start(4), Valkey::start(&[]));
+    // A setting is no key.
+    assert_eq!(insist(&mut standby.connect(), "CONFIG SET notify-keyspace-events Ex").as_text(), Some("OK"));
     let mut writer = source.connect();
     fill(&mut writer);
     let written = &AtomicU32::new(0);
@@ -155,4 +157,29 @@ fn an_export_that_has_missed_changes_says_so() {
     let keys = many("MSET", 0..2200, |number| format!("{{tag}}{number:x>4000} value"));
     assert_eq!(insist(&mut source.connect(), &keys).as_text(), Some("OK"));
     follower.ends(1, "no longer known");
+}
+
+#[test]
+fn valkey_gets_numbered_databases_and_functions() {
+    let (source, valkey) = (Cluster::start(4), Valkey::start(&[]));
+    let (mut ours, mut theirs) = (source.connect(), valkey.connect());
+    for name in ["kept", "deleted"] {
+        let text = format!("#!lua name={name}\nredis.register_function('{name}', function() return 7 end)");
+        assert_eq!(ours.ask(&["FUNCTION", "LOAD", &text]).value.as_text(), Some(name));
+    }
+    ["SELECT 3", "RPUSH kept a", "SET deleted b"]
+        .into_iter()
+        .for_each(|command| drop(insist(&mut ours, command)));
+    let mut follower =
+        Follower::spawn(&mut source.command(&["export", "--follow", "--to", &valkey.address().to_string()]));
+    follower.says("Following");
+    ["DEL deleted", "FUNCTION DELETE deleted"]
+        .into_iter()
+        .for_each(|command| drop(insist(&mut ours, command)));
+    follower.cut_over();
+    follower.ends(0, "is a whole copy");
+    assert!(matches!(theirs.say("FCALL deleted 0"), Value::Error(_)));
+    let counts = ["FCALL kept 0", "DBSIZE", "SELECT 3", "DBSIZE", "LLEN kept"]
+        .map(|command| theirs.say(command).as_integer());
+    assert_eq!(counts, [Some(7), Some(0), None, Some(1), Some(1)]);
 }
