@@ -38,5 +38,22 @@ One run each, with debug builds on three cores of a busy machine: 483,000 keys o
 | Before | On a shared disk | 80 s | 4,238 | over 5 s | 3.3 GB | 261 MB |
 | Folding | In memory | 70 s | 0 | 142 ms | 1.0 GB | 0 |
 | Folding | In memory | 230 s | 0 | 161 ms | 5.7 GB | 0 |
+| Folding, with the zone frozen | In memory | 215 s | 0 | 391 ms | 5.3 GB | 0 |
 
-The longest wait is the takeover's. The last run puts 3.3 times as many values as there are keys.
+The longest wait is the takeover's. The last two runs put over three times as many values as there are keys. The first row's disk was slower, so compare its bytes rather than its waits.
+
+## Below the rule
+
+Folding alone did not spare reads in a pool of three times the data. Each put makes garbage, so some room always trickled back and the pool was seldom called full. Puts waited a second each, and the reads that clients had
+pipelined behind them timed out: 337,540 requests in 110 s.
+
+A long wait cannot be the only sign, since a flood of puts waits in any pool, and must not get `OOM`. So a worker also requires live records to fill 87% of its members (C22).
+
+| Attempt | Pool, times the data | Unanswered | Longest `GET` |
+|---|---|---|---|
+| Refuse after a wait of 0.8 s | 2.9 | 166,077 | over 5 s |
+| After 0.2 s | 2.7 | 344,175 | over 5 s |
+| After 0.4 s, with the fill counted rightly | 2.6 | 0 | 0.7 s |
+
+**Wrong guess.** That the wait was too long, and then that the cleaner had taken the whole core. A debug line showed a fill of 43% in a full pool: it counted a segment for each row of the table, and folded rows share theirs.
+`exposed_bytes` had the same fault. In the last run every error was an `OOM`.

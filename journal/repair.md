@@ -63,6 +63,9 @@ One compute thread, four memory nodes in tmpfs with one emptied, and debug build
 
 The short repairs end while the rate is still rising. The other load set the p99 here, which hides a cycle's bursts. On a quiet machine the rate should settle lower, and that has not been measured. Nor are writes' waits an input.
 
+At half of one thread's greatest rate, 78,000 requests a second, in a pool of 4 GiB, the rate passed 60 MiB/s after 8 s and reached 73. `GET` p99 went from 10.5 to 21.6 ms, which is more than the 1.5 times that the pace aims at.
+That is one run on the same busy machine, and no pool of 20 GiB has been timed. By arithmetic, a machine of 512 GiB holds 273 GiB at the rule for zones, so 15 minutes takes eight threads at 40 MiB/s.
+
 ## What failed
 
 **Repair said "whole" when it was not**, and the next loss lost 15 acknowledged values (the audit, 1 run of 7). A worker kept the bad copies
