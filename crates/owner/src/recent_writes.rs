@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
-use tenure_host::{Instant, latest_reading};
+use tenure_host::{Instant, latest_reading, prefetch};
 use tenure_orders::{Listing, Order, Work};
 
 const BUCKETS: usize = 1 << 15;
@@ -15,6 +15,8 @@ type Bucket = (u32, u32, u64, u64);
 /// It may take a write of another key for one of this key, but misses none.
 pub struct RecentWrites {
     buckets: RefCell<Vec<Bucket>>,
+    /// The latest write, while its bucket is on its way to the processor's cache.
+    unfiled: Cell<Option<(u64, u32, Instant)>>,
     /// By partition. A flush writes even the keys that it does not find.
     scanned_at: Box<[Cell<Instant>]>,
 }
@@ -22,7 +24,11 @@ pub struct RecentWrites {
 impl RecentWrites {
     pub fn new(partitions: u16) -> RecentWrites {
         let scanned_at = (0..partitions).map(|_| Cell::default()).collect();
-        RecentWrites { buckets: RefCell::new(vec![(0, 0, 0, 0); BUCKETS]), scanned_at }
+        RecentWrites {
+            buckets: RefCell::new(vec![(0, 0, 0, 0); BUCKETS]),
+            unfiled: Cell::new(None),
+            scanned_at,
+        }
     }
 
     /// As the order takes its place among those of its keys.
@@ -44,6 +50,13 @@ impl RecentWrites {
 
     #[inline]
     fn note_key(&self, hash: u64, sender: u32, now: Instant) {
+        prefetch(&self.buckets.borrow()[hash as usize % BUCKETS]);
+        self.file(self.unfiled.replace(Some((hash, sender, now))));
+    }
+
+    #[inline]
+    fn file(&self, write: Option<(u64, u32, Instant)>) {
+        let Some((hash, sender, now)) = write else { return };
         let (key, last_sender, at, earlier) = &mut self.buckets.borrow_mut()[hash as usize % BUCKETS];
         if (*key, *last_sender) != (print(hash), sender) {
             (*key, *last_sender, *earlier) = (print(hash), sender, *at);
@@ -52,6 +65,7 @@ impl RecentWrites {
     }
 
     fn latest_by_another(&self, hash: u64, sender: u32) -> Instant {
+        self.file(self.unfiled.take());
         let (key, last_sender, at, earlier) = self.buckets.borrow()[hash as usize % BUCKETS];
         Instant(if key == print(hash) && last_sender != sender { at } else { earlier })
     }

@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use tenure_cache::{Prefetched, Values, prefetch};
+use tenure_cache::{Prefetched, Values};
 
 use crate::job::Job;
 use crate::ownership::Ownership;
@@ -47,7 +47,6 @@ impl<O: Operation> Intake<O> {
         if !self.is_open.get() {
             return ownership.submit(job);
         }
-        prefetch(&*ownership);
         let only_hash = job.only_hash();
         only_hash.inspect(|hash| shared.cache.borrow().values.prefetch_slot(ownership.number, hash.full));
         self.jobs.borrow_mut().push_back((ownership, job));

@@ -3,7 +3,7 @@
 //! Nearly every load is one read, or two if its page is not cached. One task does all of those for the worker, and awaits each memory node's in
 //! the order sent. Any other load gets a task of its own, and so does one that must wait its turn at a busy node.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::{pending, poll_fn};
 use std::pin::pin;
@@ -27,6 +27,8 @@ use crate::stats::count;
 use crate::{Operation, Refusal};
 
 const WORK_OF_A_LOAD: usize = 2;
+/// After a key with a deadline, this many loads are expected to find others.
+const TIMED_LOADS: u32 = 64;
 /// About as many misses as a core can have under way.
 pub(crate) const LOOKUPS_AT_ONCE: usize = 16;
 /// A value that is not in fragments is no longer than this.
@@ -69,12 +71,18 @@ type ByMember<O> = Vec<VecDeque<Reading<O>>>;
 pub(crate) struct Loads<O> {
     wanted: RefCell<Vec<Load<O>>>,
     more_wanted: Signal,
+    /// This many more loads ask for the time as they begin.
+    timed_loads: Cell<u32>,
 }
 
 impl<O: Operation> Loads<O> {
     /// The task holds the only lasting reference, since loads and ownerships refer to each other.
     pub fn start(pool: Pool) -> Weak<Loads<O>> {
-        let loads = Rc::new(Loads { wanted: RefCell::default(), more_wanted: Signal::default() });
+        let loads = Rc::new(Loads {
+            wanted: RefCell::default(),
+            more_wanted: Signal::default(),
+            timed_loads: Cell::new(0),
+        });
         let handle = Rc::downgrade(&loads);
         spawn(loads.run(pool));
         handle
@@ -89,7 +97,14 @@ impl<O: Operation> Loads<O> {
             if next_look.is_none() && by_member.iter().any(|readings| !readings.is_empty()) {
                 next_look = Some(sleep(pool.hedge_after()));
             }
+            let mut has_given_way = false;
             let answering = poll_fn(|context| {
+                // The confirmations that came with the answers are noted first, so that the reads need not queue for them.
+                has_given_way = !has_given_way;
+                if has_given_way {
+                    context.waker().wake_by_ref();
+                    return Poll::Pending;
+                }
                 loop {
                     by_member
                         .iter_mut()
@@ -189,6 +204,11 @@ impl<O: Operation> Ownership<O> {
     pub fn want_load(self: &Rc<Self>, waiter: Waiter, hash: KeyHash, wish: Wish) {
         let Some(loads) = self.loads.upgrade() else { return };
         self.count_load();
+        if let Some(left) = loads.timed_loads.get().checked_sub(1) {
+            // S11: a read that finds a deadline would otherwise need a second round trip.
+            loads.timed_loads.set(left);
+            self.shared.clock.ask(self.shared.pool.moment());
+        }
         let mut wanted = loads.wanted.borrow_mut();
         if wanted.is_empty() {
             loads.more_wanted.notify();
@@ -303,6 +323,9 @@ impl<O: Operation> Load<O> {
 
     fn end(&self, found: &Found) {
         if self.wish.for_client {
+            if found.value.as_ref().is_some_and(|value| value.deadline_ms.is_some()) {
+                self.ownership.loads.upgrade().inspect(|loads| loads.timed_loads.set(TIMED_LOADS));
+            }
             let lines = &self.ownership.queues.borrow().lines;
             self.ownership.tell_cache(
                 lines.key_of(self.waiter),

@@ -33,6 +33,7 @@ impl Name {
 }
 
 /// Linear hashing: which of `count` parts holds `hash`. A new part takes keys only from its parent.
+#[inline(always)]
 pub(super) fn linear_index(hash: usize, count: usize) -> usize {
     if count == 1 {
         return 0;
@@ -149,6 +150,7 @@ impl Table {
         Self { slot_bytes: size_of_val(&*shard.slots), shards: [shard].into(), len: 0 }
     }
 
+    #[inline(always)]
     fn shard_index(&self, tag: u32) -> usize {
         linear_index(tag as usize, self.shards.len())
     }

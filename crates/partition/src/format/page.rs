@@ -164,11 +164,14 @@ impl<'a> Page<'a> {
 
     /// The pointers filed under `hash`.
     pub fn find(&self, hash: u32) -> impl Iterator<Item = Pointer> {
-        let high = ((hash - self.first_hash) >> self.header.shift >> self.header.low_bits) as usize;
-        let start = self.after_zeros(high);
-        (start..)
-            .take_while(|&bit| bits(self.unary, bit, 1) == 1)
-            .map(move |bit| self.entry(bit - high, high))
+        let (distance, low_bits) =
+            ((hash - self.first_hash) >> self.header.shift, self.header.low_bits.into());
+        let (high, low) = ((distance >> low_bits) as usize, u64::from(distance) & mask(low_bits));
+        (self.after_zeros(high)..)
+            .take_while(|&bit| self.unary.get(bit / 8).is_some_and(|byte| byte >> (bit % 8) & 1 == 1))
+            .map(move |bit| bit - high)
+            .filter(move |position| bits(self.fields, position * self.header.entry_bits(), low_bits) == low)
+            .map(move |position| self.entry(position, high))
             .filter(move |entry| entry.hash == hash)
             .map(|entry| entry.pointer)
     }
