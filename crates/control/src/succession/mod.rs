@@ -295,6 +295,11 @@ impl Watch {
             let action = match local {
                 Local::Changing => {
                     case.forget_readings();
+                    // A move may take long, and its receiver must pass requests to the giver meanwhile.
+                    let is_receiver = self.plan.plan.placement(partition).target == Some(self.me.cell);
+                    if is_receiver && case.planned.is_some() && !self.is_overdue(partition, now) {
+                        case.finding = Finding::default();
+                    }
                     return true;
                 }
                 Local::Held => self.review_held(partition, case, now),

@@ -375,3 +375,14 @@ fn an_heir_with_a_bar_lets_the_next_go_first_if_there_is_one() {
     assert_eq!(deference(2), Duration::ZERO);
     assert!((BEAT..=2 * BEAT).contains(&deference(4)));
 }
+
+#[test]
+fn a_receiver_does_not_go_on_believing_that_its_giver_has_failed() {
+    let (mut rig, mut plan) = (Rig::new(&ALL, 3), fleet(3, PARTITIONS));
+    plan.placements[0].target = Some(1);
+    rig.watch.handle_plan(heir(1), Rc::new(View::new(plan)), seating(&ALL, PARTITIONS), rig.now);
+    rig.watch.handle_doubt(0, rig.now);
+    rig.watch.cases.get_mut(&0).unwrap().finding.has_failed = true;
+    rig.watch.poll_actions(|_| Local::Changing, rig.now);
+    assert_eq!(rig.watch.findings().count(), 0);
+}

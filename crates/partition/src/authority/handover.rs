@@ -109,7 +109,10 @@ impl Offering {
         let (seats, newest_root) = (recovery.root.seats.members(), Cell::new(recovery.root));
         // Once the giver has moved one promise it will not answer again, so the others are worth a short wait.
         let given_at = Cell::new(None::<Instant>);
-        let await_promise = async |member| {
+        // No giver accepts an offer on less than a majority, and the next attempt offers on all again.
+        let standing = Cell::new(seats.len());
+        let is_futile = || now() >= deadline || !is_wanted() || standing.get() < pool.majority();
+        let offer_on = async |member| {
             let lease = site.leases.hold(member).await?;
             let promise = Promise { bid, lease: Some(lease.id()) };
             let (old, began) = (read_offer(pool, id, &lease).await?, now());
@@ -118,7 +121,7 @@ impl Offering {
             loop {
                 if let Some(given_at) = given_at.get() {
                     last_look_at = Some(given_at + OTHER_PROMISES + 2 * (offered_at - began));
-                } else if last_look_at.is_none() && (now() >= deadline || !is_wanted()) {
+                } else if last_look_at.is_none() && is_futile() {
                     hooks::probe("authority: an offer was withdrawn");
                     let began = now();
                     write_offer(pool, id, &lease, &offer, Promise::default()).await?;
@@ -142,6 +145,9 @@ impl Offering {
                 sighting.seat.root.filter(later).inspect(|&root| newest_root.set(root));
                 next_beat(SEAT_POLL, ((offered_at - began) / 2).max(stretch(offered_at + USUAL_WAIT))).await;
             }
+        };
+        let await_promise = async |member| {
+            offer_on(member).await.inspect_err(|_| standing.update(|count| count.saturating_sub(1)))
         };
         // Whatever fails here is read again below.
         let keep_up = async {

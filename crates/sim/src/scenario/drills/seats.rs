@@ -11,7 +11,7 @@ use super::LATE;
 use super::actor::Outcome;
 use super::puppet::Puppet;
 use crate::scenario::cluster::Cluster;
-use crate::world::{Effect, Step};
+use crate::world::{Death, Effect, Step};
 
 /// Longer than a worker takes to hear an operator's notice.
 pub const NOTICE: Duration = Duration::from_millis(600);
@@ -92,7 +92,20 @@ pub async fn talkative_giver(cluster: &Rc<Cluster>) -> Outcome {
     receiver.read().await?;
     receiver.write().await?;
     _ = (giver.read().await, giver.write().await);
-    Ok(receiver.read().await?)
+    receiver.read().await?;
+    if cluster.setup.has_two_copies() { offer_on_one_seat(cluster).await } else { Ok(()) }
+}
+
+/// An offer that has lost two of its seats can never be accepted, and must not stand in the way of the next.
+async fn offer_on_one_seat(cluster: &Rc<Cluster>) -> Outcome {
+    let withdrawn = Puppet::start(cluster).await?.order(async |stage| {
+        let offering = stage.actor.site.prepare_offer(0, |bytes| bytes).await?;
+        _ = offering.receive(tenure_host::now() + 10 * LATE, || true).await;
+        Ok(())
+    });
+    sleep(LATE).await;
+    cluster.memory_nodes()[..2].iter().for_each(|node| node.kill(&cluster.world, Death::Kill));
+    Ok(withdrawn.await?)
 }
 
 /// C13: a seat is declared lost while it runs. An heir that has not heard takes it and the third, while the owner has
