@@ -14,18 +14,29 @@ const TIME_SLICE: Duration = Duration::from_millis(4);
 const REQUESTS_PER_LOOK: u32 = 8;
 
 /// Begins at its first look at the clock in each turn, so other work cannot use it up beforehand.
-#[derive(Default)]
 pub struct TimeSlice {
+    length: Duration,
     turn: Cell<Option<u64>>,
     ends: Cell<Instant>,
     requests_until_look: Cell<u32>,
 }
 
+impl Default for TimeSlice {
+    fn default() -> TimeSlice {
+        TimeSlice::of(TIME_SLICE)
+    }
+}
+
 impl TimeSlice {
+    pub fn of(length: Duration) -> TimeSlice {
+        let (turn, ends, requests_until_look) = Default::default();
+        TimeSlice { length, turn, ends, requests_until_look }
+    }
+
     pub fn is_over(&self) -> bool {
         let (turn, now) = runtime::with(|core| (Some(core.turns.get()), core.now()));
         if self.turn.replace(turn) != turn {
-            self.ends.set(now + TIME_SLICE);
+            self.ends.set(now + self.length);
         } else if hooks::provoke("host: a stint ends early") {
             self.ends.set(now);
         }

@@ -17,10 +17,26 @@ const READ_ARENA_BYTES: usize = 1 << 20;
 /// Any socket takes this much at once.
 const SOCKET_BYTES: usize = 16 << 10;
 
+/// This many handshakes take about a tenth of a second.
+const STORM: usize = 256;
+
 #[derive(Default)]
 pub struct Rotation {
     pub to_visit: RefCell<VecDeque<Rc<Connection>>>,
     pub visit_wanted: Signal,
+    is_for_newcomers: bool,
+    took_newest: Cell<bool>,
+}
+
+impl Rotation {
+    /// In a storm, every other visit is to the newest. So handshakes that have begun are finished, and a witness or a pool
+    /// that opens one more connection does not wait for seconds.
+    #[inline]
+    pub fn next(&self) -> Option<Rc<Connection>> {
+        let mut to_visit = self.to_visit.borrow_mut();
+        self.took_newest.update(|took| !took && self.is_for_newcomers && to_visit.len() > STORM);
+        if self.took_newest.get() { to_visit.pop_back() } else { to_visit.pop_front() }
+    }
 }
 
 pub struct Clients {
@@ -43,7 +59,8 @@ impl Clients {
     pub fn new(most_bytes: usize, flight: Flight) -> Clients {
         Clients {
             connections: RefCell::default(),
-            rotations: Default::default(),
+            rotations: [false, true]
+                .map(|is_for_newcomers| Rotation { is_for_newcomers, ..Rotation::default() }),
             to_write: RefCell::default(),
             write_wanted: Signal::default(),
             arena: RefCell::new(Arena::new(READ_ARENA_BYTES)),

@@ -15,7 +15,8 @@ use crate::client::{Connection, Life, Port, Timer};
 use crate::commands;
 use crate::state::Front;
 
-const ACCEPTS_PER_TURN: usize = 64;
+/// A few hundred microseconds' work.
+const ACCEPTS_PER_TURN: usize = 16;
 
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 pub(super) async fn next_connection(listener: &Listener) -> (Stream, IpAddr) {

@@ -4,6 +4,7 @@
 //! kernel's code and ours would otherwise push each other out of the processor's caches for every request.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use tenure_host::{TimeSlice, hooks, latest_reading, next_turn, now};
 use tenure_orders::OPERATION_BYTES;
@@ -23,14 +24,16 @@ const BYTES_PER_REQUEST: usize = 4 << 10;
 const REQUESTS_PER_SOCKET: usize = 3;
 /// For each rotation. A new connection's read may be a TLS handshake.
 const GROUP_CONNECTIONS: [usize; 2] = [64, 1];
+/// About one handshake. A request takes several turns, and in a storm of reconnections each is this much longer.
+const NEWCOMERS_SLICE: Duration = Duration::from_micros(200);
 /// What has been received is charged only in the second stage.
 const GROUP_BYTES: usize = 32 << 10;
 
 pub async fn read_requests(front: Rc<Front>, rotation: usize) {
     let (clients, most_connections) = (&front.clients, GROUP_CONNECTIONS[rotation]);
+    let time_slice = if rotation == 0 { TimeSlice::default() } else { TimeSlice::of(NEWCOMERS_SLICE) };
     let rotation = &clients.rotations[rotation];
-    let (mut group, mut effort, time_slice) = (Vec::new(), 0, TimeSlice::default());
-    let next = || rotation.to_visit.borrow_mut().pop_front();
+    let (mut group, mut effort) = (Vec::new(), 0);
     loop {
         rotation.visit_wanted.until(|| !rotation.to_visit.borrow().is_empty()).await;
         if time_slice.is_over() {
@@ -39,7 +42,7 @@ pub async fn read_requests(front: Rc<Front>, rotation: usize) {
         let mut bytes = 0;
         while group.len() < most_connections
             && bytes < GROUP_BYTES
-            && let Some(connection) = next()
+            && let Some(connection) = rotation.next()
         {
             receive(&front, &connection);
             bytes += connection.input.borrow().bytes();

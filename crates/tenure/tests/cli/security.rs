@@ -152,6 +152,14 @@ fn an_open_connection_does_not_wait_behind_handshakes() {
     let is_answered = |caller: &&TcpStream| caller.peek(&mut [0]).is_ok();
     let answered = callers.iter().filter(is_answered).count();
     assert!(answered < CALLERS / 2, "{answered} handshakes went first");
+
+    // Nor does one that comes after them all.
+    let mut latecomer = TcpStream::connect(address).unwrap();
+    latecomer.write_all(&hello).unwrap();
+    cluster.fleet.thaw(Compute(0)).unwrap();
+    latecomer.read_exact(&mut [0]).unwrap();
+    cluster.fleet.freeze(Compute(0)).unwrap();
+    assert!(!callers.iter().all(|it| is_answered(&it)), "a latecomer waited for every handshake");
     cluster.fleet.thaw(Compute(0)).unwrap();
     eventually("every handshake is answered", || callers.iter().all(|it| is_answered(&it)).then_some(()));
 }
