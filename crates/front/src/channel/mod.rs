@@ -14,7 +14,8 @@ use tenure_orders::wire::Notice;
 use tenure_orders::{Answer, OPERATION_BYTES, PartitionId, Work};
 
 use self::numbers::Numbers;
-use self::questions::{Asked, Questions};
+pub use self::questions::can_share;
+use self::questions::{Asked, Questions, topic};
 use self::reads::Reads;
 use crate::client::Connection;
 use crate::escort::Gathering;
@@ -142,15 +143,19 @@ impl Channel {
         let (mut pending, mut questions) = (self.pending.borrow_mut(), self.questions.borrow_mut());
         let (id, order, serial) = (pending.vacant_key(), &operation.order, operation.serial);
         let waiter = match &order.work {
-            Work::Call(get) if operation.may_share => {
+            Work::Call(read) if operation.may_share => {
+                // A connection's reads of a key keep their order, so one may join only the last of them.
+                let is_ordered = operation.client().is_some_and(|client| client.session_id == order.session);
+                let topic =
+                    topic(order.session, if is_ordered { read.key(0) } else { read.request().frame() });
                 if let Some(Pending { waiter: Waiter::Question(asked, readers), .. }) =
-                    questions.unsent(order.session, get.key(0)).and_then(|id| pending.get_mut(id))
-                    && asked.is_for(order.session, order.protocol, get.key(0))
+                    questions.unsent(topic).and_then(|id| pending.get_mut(id))
+                    && asked.is_for(order, read)
                 {
                     readers.push(operation);
                     return true;
                 }
-                let asked = questions.ask(id, get, order.session, order.protocol);
+                let asked = questions.ask(id, topic, order, read);
                 let mut readers = Vec::with_capacity(FIRST_READERS);
                 readers.push(operation);
                 Waiter::Question(asked.into(), readers)

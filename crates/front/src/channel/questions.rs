@@ -1,4 +1,4 @@
-//! On a relay, the reads of a hot key that wait together share one question to its owner, and the
+//! On a relay, identical reads of a hot key that wait together share one question to its owner. For a `GET`, the
 //! owner sends the value only if it has changed.
 //!
 //! S16: a read joins only a question that has not been sent, so its answer was true at a moment after it
@@ -8,11 +8,11 @@ use std::hash::BuildHasher;
 
 use bytes::{Buf, Bytes};
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use tenure_commands::Call;
+use tenure_commands::{Access, Call};
 use tenure_host::hooks;
 use tenure_resp::Protocol;
 
-use tenure_orders::{Answer, Question, VERSION_BYTES, Work};
+use tenure_orders::{Answer, Order, Question, VERSION_BYTES, Work};
 
 const REMEMBERED_BYTES: usize = 256 << 10;
 const REMEMBERED_KEYS: usize = 256;
@@ -21,6 +21,17 @@ const REMEMBERED_KEYS: usize = 256;
 struct Known {
     version: u128,
     reply: Bytes,
+}
+
+/// Whether two such calls, run at one moment, would get the same reply.
+#[inline]
+pub fn can_share(call: &Call) -> bool {
+    let command = call.command();
+    Question::can_ask(call)
+        || call.access() == Access::Read
+            && call.key_count() == 1
+            && command.is_keyed()
+            && !matches!(command.name, "hrandfield" | "srandmember" | "zrandmember")
 }
 
 /// A question that awaits its answer.
@@ -33,30 +44,38 @@ pub struct Asked {
 }
 
 impl Asked {
-    pub fn is_for(&self, session: u64, protocol: Protocol, key: &[u8]) -> bool {
-        (self.session, self.protocol, &self.key[..]) == (session, protocol, key)
+    pub fn is_for(&self, order: &Order, read: &Call) -> bool {
+        (self.session, self.protocol) == (order.session, order.protocol)
+            && match &self.work {
+                Work::Call(asked) => asked.request().frame() == read.request().frame(),
+                _ => Question::can_ask(read) && self.key == read.key(0),
+            }
     }
 }
 
 #[derive(Default)]
 pub struct Questions {
-    /// Ids, by a hash of session and key.
+    /// Ids, by [`topic`].
     unsent: FxHashMap<u64, usize>,
     known: FxHashMap<Bytes, Known>,
     known_bytes: usize,
 }
 
 impl Questions {
-    /// The id of a question that a read of `key` may be able to join.
-    pub fn unsent(&self, session: u64, key: &[u8]) -> Option<usize> {
-        self.unsent.get(&topic(session, key)).copied()
+    /// The id of a question that a read may be able to join.
+    pub fn unsent(&self, topic: u64) -> Option<usize> {
+        self.unsent.get(&topic).copied()
     }
 
-    pub fn ask(&mut self, id: usize, get: &Call, session: u64, protocol: Protocol) -> Asked {
-        self.unsent.insert(topic(session, get.key(0)), id);
-        let known = self.known.get(get.key(0)).cloned();
-        let question = Question { get: get.clone(), known: known.as_ref().map(|known| known.version) };
-        Asked { work: Work::Question(question.into()), key: get.key_bytes(0), session, protocol, known }
+    pub fn ask(&mut self, id: usize, topic: u64, order: &Order, read: &Call) -> Asked {
+        self.unsent.insert(topic, id);
+        let known = self.known.get(read.key(0)).cloned();
+        let version = known.as_ref().map(|known| known.version);
+        let work = match Question::can_ask(read) {
+            true => Work::Question(Question { get: read.clone(), known: version }.into()),
+            false => Work::Call(read.clone()),
+        };
+        Asked { work, key: read.key_bytes(0), session: order.session, protocol: order.protocol, known }
     }
 
     /// Reads that come after `work` in its session must not join a question that is ahead of it.
@@ -78,7 +97,7 @@ impl Questions {
     pub fn interpret(&mut self, asked: &Asked, answer: Answer) -> Answer {
         let Answer::Reply(mut reply) = answer else { return answer };
         if reply.len() <= VERSION_BYTES || reply[0] != Question::VERSIONED {
-            // The store refused it, so it never ran.
+            // It was no `GET`, or the store refused it.
             return Answer::Reply(reply);
         }
         reply.advance(1);
@@ -109,6 +128,6 @@ impl Questions {
     }
 }
 
-fn topic(session: u64, key: &[u8]) -> u64 {
-    FxBuildHasher.hash_one((session, key))
+pub fn topic(session: u64, subject: &[u8]) -> u64 {
+    FxBuildHasher.hash_one((session, subject))
 }

@@ -8,6 +8,7 @@ use tenure_host::{hooks, random_below};
 
 use super::common::{Replied, cross_slot};
 use super::pipelines;
+use crate::channel::can_share;
 use crate::client::{BEHIND_A_REFUSAL, Connection, EVERY_SLOT, Port, Ticket};
 use crate::operation::{Operation, Origin};
 use crate::replies::refuse;
@@ -15,7 +16,7 @@ use crate::routing::moved;
 use crate::state::Front;
 use crate::{replies, routing};
 use tenure_orders::OPERATION_BYTES;
-use tenure_orders::{Question, Work};
+use tenure_orders::Work;
 
 #[inline(always)]
 pub fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
@@ -229,7 +230,7 @@ fn across_split(front: &Front, slot: u16, address: &str) -> Bytes {
 #[inline]
 fn is_worth_sharing(front: &Front, slot: u16, call: &Call) -> bool {
     !front.placement.is_served_here(front.layout.partition_of(slot))
-        && Question::can_ask(call)
+        && can_share(call)
         && (front.heat.is_hot(slot)
             || !front.placement.routes().relays(slot).is_empty()
             || hooks::provoke("front: share a read of a cool key"))

@@ -1,4 +1,4 @@
-//! S26: a gateway's `GET` of a hot key goes by way of a relay, if its connection has nothing else under way.
+//! S26: a gateway's read of a hot key goes by way of a relay, if its connection has nothing else under way.
 //!
 //! Such a read is ordered against nothing, so it takes no lane, and may simply be asked again of the owner. The relay
 //! treats it as a read of its own clients (S16). All else goes straight to the owner, whose fences then hold.
@@ -9,6 +9,7 @@ use tenure_orders::{Answer, Order, Work};
 
 use super::destination::relay_for;
 use super::submit::submit;
+use crate::channel::can_share;
 use crate::latency::Timing;
 use crate::operation::{Awaited, Operation, Origin};
 use crate::state::Front;
@@ -31,15 +32,15 @@ pub fn submit_shared(front: &Front, mut read: Box<Operation>) {
 
 /// On a relay, answers a gateway's question.
 pub async fn relay(front: &Front, order: &Order) -> Answer {
-    let Work::Question(question) = &order.work else { return Answer::Returned };
+    let read = match &order.work {
+        Work::Question(question) => &question.get,
+        Work::Call(read) if can_share(read) => read,
+        _ => return Answer::Returned,
+    };
     let awaited = Rc::new(Awaited::default());
     let answered = awaited.answered.notified();
-    let order = front.order(
-        Work::Call(question.get.clone()),
-        order.protocol,
-        order.slot,
-        front.channels.shared_session,
-    );
+    let order =
+        front.order(Work::Call(read.clone()), order.protocol, order.slot, front.channels.shared_session);
     let mut read =
         Operation::new(order, Origin::Task(awaited.clone()), front.lanes.next_serial(), Timing::of_step());
     read.may_share = true;

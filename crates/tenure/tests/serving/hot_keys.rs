@@ -112,3 +112,24 @@ fn a_hot_key_gets_relays_stays_linearizable_through_deaths_and_loses_them_when_i
     let mut survivor = Wire::connect(cluster.fleet.compute_addresses()[0]);
     eventually("the relays are gone", || relays_of_hot(&mut survivor).is_empty());
 }
+
+#[test]
+fn any_read_of_a_hot_key_is_shared_but_only_with_its_like_and_in_order() {
+    let mut cluster = Cluster::start(1, 1);
+    // One of them at least does not have the key.
+    let mut wires = [0, 1].map(|_| Wire::connect(cluster.add_with_port("--any-key-listen").1));
+    cluster.wait_until_all_have_slots();
+    wires[0].call(&format!("HSET hot count 0{}", String::from_iter((0..100).map(|it| format!(" {it} x")))));
+    let reads = ["HGET hot count", "HGET hot 7", "HLEN hot", "HRANDFIELD hot"].map(|read| [read; 20]);
+    let round = [&["HINCRBY hot count 1"], reads.as_flattened()].concat();
+    let shares = |wire: &mut Wire| {
+        for replies in wire.pipeline(&round.repeat(10)).unwrap().chunks(round.len()) {
+            let Value::Integer(count) = replies[0] else { panic!("{:?}", replies[0]) };
+            let expected = [bulk(count.to_string()), bulk("x"), Value::Integer(101)];
+            assert_eq!(replies[1..61], expected.map(|reply| vec![reply; 20]).concat());
+            assert!(replies[62..].iter().any(|field| *field != replies[61]), "a random choice was shared");
+        }
+        wire.counter("shared_reads") > 5000
+    };
+    eventually("reads of a hash are shared", || wires.iter_mut().any(shares));
+}
