@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tenure_host::{Instant, hooks};
-use tenure_pool::MemberId;
+use tenure_pool::{MemberId, SECOND_CHOICE_AFTER};
 
 use crate::promptness::{Delays, Promptness, Verdict, holds_for_most, most_slow};
 
@@ -39,9 +39,14 @@ impl SlowMembers {
     pub fn review(&mut self, now: Instant) -> Option<Duration> {
         self.0.retain(|_, record| now - record.heard_at < STALE);
         let known = Vec::from_iter(self.0.iter().filter_map(|(&id, it)| Some((id, it.delays.promptness()?))));
+        let mut times = Vec::from_iter(known.iter().map(|(_, it)| it.often.time()));
+        times.sort_unstable();
+        let usual = times.get(times.len() / 2).copied();
+        // A pool that is overloaded has no member to spare. One that is far worse still is found to lag.
+        let most_slow = if usual < Some(SECOND_CHOICE_AFTER) { most_slow(known.len()) } else { 0 };
         for &(member, own) in &known {
             let peers = known.iter().filter(|it| it.0 != member).map(|it| it.1);
-            let has_spare = self.slow().count() < most_slow(known.len());
+            let has_spare = self.slow().count() < most_slow;
             let verdict = &mut self.0.get_mut(&member).expect("it is known").verdict;
             let is_due =
                 verdict.weigh(holds_for_most(peers.clone(), |&it| own.is_far_behind(it)), PATIENCE, now);
@@ -61,9 +66,7 @@ impl SlowMembers {
                 tracing::info!(%member, "a memory node that was slow is used again");
             }
         }
-        let mut times = Vec::from_iter(known.iter().map(|(_, it)| it.often.time()));
-        times.sort_unstable();
-        times.get(times.len() / 2).copied()
+        usual
     }
 }
 
@@ -94,7 +97,7 @@ mod tests {
         let mut rig = Rig::default();
         assert_eq!([rig.after(9, [40; 4]), rig.after(9, [40, 40, 40, 1]), rig.after(3, [1; 4])], [[0; 0]; 3]);
         assert_eq!([rig.after(3, [1, 11, 1, 1]), rig.after(4, [1; 4])], [[1]; 2]);
-        assert_eq!(rig.after(2, [1; 4]), [0; 0]);
+        assert_eq!([rig.after(2, [1; 4]), rig.after(9, [20, 50, 20, 20])], [[0; 0]; 2]);
     }
 
     #[test]
