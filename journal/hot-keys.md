@@ -106,3 +106,8 @@ if each has nothing else under way, and a pipelining connection shares only with
 
 **Redirects can loop.** Clients do not refetch the map unless redirected, so relays must redirect when the set grows. But
 a client with two addresses could be sent back and forth. A relay therefore redirects only to one added after it.
+
+## Sharing other reads
+
+Any read-only command of one key is now shared with identical ones, unless it chooses at random. It travels as itself, with no version, since its reply can change with time alone.
+A pipelined read joins only its connection's *last* read of that key: joining an earlier one could show it an older state than the read between them had seen. The gain was not measured.

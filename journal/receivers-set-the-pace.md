@@ -103,3 +103,8 @@ It now watches the seat all the same, and gives the other promises half a second
 - A takeover's backlog (K23) is not paced. An heir must take all its partitions at once, so the place for that is among the store's loads.
 - If the giver ends a cycle just before it stops, the receiver reads the new manifest during the stop.
 - On such links a new planner can take over 2 s to open the pool, and resigns. One run had three in a row, and no failed request.
+
+## An offer that nobody could accept
+
+One seed of `power-loss`, on a draft of another change, had a receiver hold a partition's requests for 5 s while its giver served. It could not be replayed on this code, so two causes were found by reading, and both mended.
+An offer that had lost two of its seats stood on the third for its whole 15 s. And while a partition was changing hands, the receiver's last finding about it stood too, even "its owner has failed".

@@ -28,3 +28,23 @@ A memory node may be slow from load alone, and no worker knows its whole load. S
 A slow worker keeps nothing (M4). A share in proportion to its speed would mend the rate and not p99, for which it would need under 1% of requests. The share in proportion (M7) is for when the others have no room, or its delay does not stand out.
 
 For memory nodes I first meant to add a grade of `Health`. But "not sound" also means an outage: cleaning avoids the pair, checks give way, and survivors are moved. Slowness may last for good, so it is only a reason not to be one of a partition's usual members.
+
+## Measured
+
+Three compute and six memory nodes with their files in RAM, at 30,000 pooled requests a second, on a machine with no other work. One run each. The figures are each second's p99, in ms.
+
+| Fault | Of | Before | Its first seconds | Afterwards | 200 callers, a second |
+|---|---|---|---|---|---|
+| None | `SET` | 1.3 to 1.7 | | 1.4 to 3.3 | 103,000, 118,000 |
+| A compute node stops for 50 ms in 100 | `SET` | 1.5 to 2.7 | 53, 52, 52, 33 | 1.6 to 1.8 | 96,000 |
+| A memory node does | `SET` | 1.4 to 1.8 | 49, 49, 30 | 1.5 to 1.7, and twice 3.5 or 4.7 | 101,000 |
+| It restarts with replies 10 ms late | `SET` | 1.4 to 1.5 | 35, 20 | 1.4 to 2.2 | 94,000 |
+| Its syncs take 40 ms | `SET` | 1.4 to 1.7 | 40 | 1.4 to 1.8 | 106,000 |
+| It shares its core with a spinner | `GET` | 1.1 to 1.2 | | 1.7 to 2.8 | 89,000 |
+| **A compute node does** | `GET` | 1.2 to 1.4 | | **8.3 to 9.0** | 79,000 |
+
+`status` named a node in the first four faults, and none without a fault. **A shared core is not noticed.** Probably a timer wakes the thread promptly, while a thread that has given way to the spinner waits; that was not traced.
+
+With 96 workers on 16 cores, where the whole pool is overloaded, memory nodes were found slow 31 and 119 times in two runs, and a worker once. So no member is now found slow while the median one often takes 15 ms. That change was not measured there.
+
+M7 has only been tested against a model of a worker with half the speed.

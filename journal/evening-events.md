@@ -1,0 +1,42 @@
+# What makes the evening late
+
+At 700,000 requests a second, multiplexed, two to four windows of ten were late, though the fleet saturates at 2 million. The suspects were cold caches after a join, the election after the planner's death, and the backlog after a takeover.
+
+## Sorting the late requests
+
+The outside generator was changed to note which node answered each request. A `GET` of over 5 ms was counted as **common** if most nodes had one in the same 10 ms, and otherwise as one node's **own**.
+These are single runs of `a1a5019` on 32 cores with no other work. The figures are percentages of the worst window, where 1 is the limit.
+
+| Peak | Pool | Late windows | Common | Own | Longest wait, s |
+|---|---|---|---|---|---|
+| 700,000 | RAM | 0 | 0.3 | 0.2 | 0.29 |
+| | Disk | 3 | 1.0 | 1.0 | 0.60 |
+| | Disk, with 31 s of CPU withheld | 7 | 29 | 0.7 | 0.60 |
+| 1,400,000 | RAM | 5 | 2.2 | 2.1 | 0.66 |
+| | Disk | 9 | 52 | 3.4 | 0.52 |
+| 350,000, pooled | Disk | 0 | 0.0 | 0.5 | 0.37 |
+
+**Most of it is not the events.** It is reads that wait behind writes while the disk stalls, also in seconds with no event.
+Cold caches were a wrong guess: in a doubling, pool bytes a request rose by 5% at most, and the moves ended within 1.9 to 3.7 s. So was the election: no run had one before the shrink.
+
+## Slots that come back (M6)
+
+The waits of 0.6 s are connections being retired. [A connection never serves a slot that it has redirected](refusals-are-final.md), so when the slot returns it withholds its replies for up to 0.4 s, and closes.
+And the planner *preferred* that: it gave a leaver's partitions to their neighbours, which are where they had come from. So did the order of heirs.
+
+| Option | Verdict |
+|---|---|
+| Lift a refusal after some seconds | No. That is the guess about clients which lost writes before. |
+| The planner remembers former owners | Not built. An election would lose that, and after some evenings everybody has had everything. |
+| **Each worker reports what its open connections have refused** | Chosen. It is 128 bits, and empty for gateways and the libraries that are exempt, whose slot maps stay as short as before. |
+
+In the balancer's test, 20 evenings of 3 to 12 to 3 workers and 20 of 24 to 96 to 24 now return no partition, and end with at most four runs a worker.
+
+With real processes, the shrink's longest wait was under 80 ms in the two evenings that were run with M6 and did not overload the pool, at 700,000 and 1,400,000. Each run's longest was then the client's own time-out at the freeze, 0.30 and 0.31 s.
+**Neither held:** 7 and 8 windows were late, with 12 and 28 s of CPU withheld. At 700,000 the nodes' own share was at most 0.2% of any window. A third evening, of 1,400,000 on disk, was late in all ten.
+
+## Not explained
+
+- In both of those runs all nodes stalled for 0.15 to 0.2 s at second 32, three seconds after the frozen node woke.
+- That node gets most of its share back only 5 s after it wakes, before M6 too. Probably its one long pause counts as lateness until then.
+- 96 nodes becoming 24 at 200,000 a second failed no request in two runs, but waited 1.2 and 2.5 s. Those waits were there before any node left: the memory nodes are short of CPU ([B123](bugs/B123-shrinking-waits-longer.md)).
