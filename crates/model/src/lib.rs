@@ -1,9 +1,11 @@
-//! The safety rules as three small state machines, whose every reachable state is checked.
+//! The safety rules as small state machines, whose every reachable state is checked.
 //!
-//! [`seats`] covers takeover, restarts and confirmed reads; [`moves`] covers moving a seat; [`freeing`] covers the reuse of a segment.
+//! [`seats`] covers takeover, restarts and confirmed reads; [`freeing`] covers the reuse of a segment;
+//! [`moves`] covers moving a seat; [`appends`] covers batches in flight.
 //! Each takes an optional flaw, which breaks one rule, so that tests can show that the rule is needed and
 //! that the properties notice. The models share no code with the product: the simulator tests that.
 
+pub mod appends;
 pub mod freeing;
 pub mod moves;
 pub mod seats;

@@ -4,6 +4,7 @@ use std::fmt::Debug;
 use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model};
+use tenure_model::appends::{self, Appends};
 use tenure_model::freeing::{self, Freeing, INTACT};
 use tenure_model::moves::{self, Moves};
 use tenure_model::seats::{self, DURABLE, FRESH, Seats, Suspension};
@@ -152,4 +153,13 @@ fn every_freeing_rule_is_needed() {
     ] {
         assert_breaks(Freeing { flaw: Some(flaw), ..FREEING }, INTACT);
     }
+}
+
+#[test]
+fn overlapping_appends_are_safe_and_need_each_rule() {
+    let model = |flaw| Appends { most_in_flight: 3, flaw };
+    assert_holds(model(None));
+    assert_breaks(model(Some(appends::Flaw::UncountedFollowers)), appends::COPIED);
+    assert_breaks(model(Some(appends::Flaw::DoubtlessFollowers)), appends::LEFT_OUT);
+    assert_breaks(model(Some(appends::Flaw::BelievedAfterCut)), appends::KEPT);
 }

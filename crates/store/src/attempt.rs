@@ -129,7 +129,7 @@ impl<O: Operation> Run<O> {
             (&mut *ownership.queues.borrow_mut(), &mut *shared.cache.borrow_mut());
         let shelf = Shelf {
             ownership,
-            pending: Some([staged, flying]),
+            pending: Some((staged, flying)),
             pinned: Some(&held.pinned),
             values: &cache.values,
             serial: lines.job(self.position).serial,

@@ -1,10 +1,14 @@
-//! Group commit: one batch of a partition is in flight while the next one fills.
+//! Group commit: a partition's next batch fills while the earlier ones are in flight.
 
+use std::future::pending;
+use std::pin::pin;
 use std::rc::Rc;
 
-use tenure_host::spawn;
+use futures_util::future::select;
+use tenure_host::{hooks, spawn};
 use tenure_partition::{Error, Partition, Write};
 
+use crate::flight::Flying;
 use crate::keys::entry_of;
 use crate::ownership::{Finished, Ownership};
 use crate::pages::is_page;
@@ -14,67 +18,128 @@ use crate::{Operation, Outcome, Refusal};
 
 /// With its share of checkpoints and cleaning.
 const WORK_OF_A_WRITE: usize = 3;
+/// A worker with more partitions committing than this is behind with its writes, and gains more from fuller batches.
+const MOST_COMMITS_TO_OVERLAP: usize = 24;
 
 impl<O: Operation> Ownership<O> {
     /// The task runs after the others that are ready, so the batch holds all that this turn brought.
     pub fn start_committing(self: &Rc<Self>, partition: &Rc<Partition>) {
         if self.committing.replace(true) {
+            if self.wants_overlap(partition) {
+                self.progressed.notify();
+            }
             return;
         }
+        self.shared.running_commits.update(|commits| commits + 1);
         let (ownership, partition) = (self.clone(), partition.clone());
         spawn(async move {
             if !ownership.feed.is_known() {
                 Box::pin(ownership.look_for_feed(&partition)).await;
             }
-            while let Some((writes, has_puts)) = ownership.launch() {
-                count(&ownership.pool_work, WORK_OF_A_WRITE * writes.len());
-                ownership.queues.borrow_mut().bars_puts = has_puts && ownership.is_short_of_room();
-                ownership.admit_crowded_out(&partition);
-                let appended = ownership.append(&partition, &writes, has_puts).await;
-                drop(writes);
-                if has_puts {
-                    ownership.note_puts(&appended);
-                }
-                let has_failed = appended.is_err();
-                match appended {
-                    Ok(()) => ownership.acknowledge(&partition),
-                    Err(error) => ownership.recover_from(error),
-                }
-                if ownership.is_last_batch.get() && ownership.serving().is_some() {
-                    ownership.pause();
-                }
-                if !ownership.cycling.get() && partition.tail_urgency().is_due() {
-                    ownership.start_cycle();
-                }
-                if ownership.queues.borrow().bars_puts {
-                    ownership.lift_bar(&partition, has_failed).await;
-                }
+            while ownership.batches_in_flight() > 0 || ownership.launch() {
+                ownership.commit_oldest(&partition).await;
             }
+            ownership.shared.running_commits.update(|commits| commits - 1);
             ownership.committing.set(false);
             ownership.progressed.notify();
         });
     }
 
-    async fn append(&self, partition: &Rc<Partition>, writes: &[Write], has_puts: bool) -> Result<(), Error> {
-        let origin = self.queues.borrow().flying.origin;
-        if let Some(origin) = origin {
-            self.shared.clock.confirm(origin, self.patience_left()).await?;
+    async fn commit_oldest(self: &Rc<Self>, partition: &Rc<Partition>) {
+        let has_puts = self.queues.borrow().flying.batches[0].has_puts;
+        self.queues.borrow_mut().bars_puts = has_puts && self.is_short_of_room();
+        self.admit_crowded_out(partition);
+        let appended =
+            select(pin!(self.append(partition)), pin!(self.send_followers(partition))).await.factor_first().0;
+        if has_puts {
+            self.note_puts(&appended);
         }
-        partition.append_as(has_puts, writes, self.patience_left(), |write| self.note_committed(write)).await
+        let has_failed = appended.is_err();
+        match appended {
+            Ok(()) => self.acknowledge(partition),
+            Err(error) => self.recover_from(error),
+        }
+        if self.is_last_batch.get() && self.serving().is_some() && self.batches_in_flight() == 0 {
+            self.pause();
+        }
+        if !self.cycling.get() && partition.tail_urgency().is_due() {
+            self.start_cycle();
+        }
+        if self.queues.borrow().bars_puts {
+            self.lift_bar(partition, has_failed).await;
+        }
     }
 
-    /// With whether any job of the batch puts a value. S10: receipts do not count, or a full pool would refuse deletes.
-    fn launch(&self) -> Option<(Rc<Vec<Write>>, bool)> {
+    fn batches_in_flight(&self) -> usize {
+        self.queues.borrow().flying.batches.len()
+    }
+
+    /// The writes of a batch in flight, once it may be sent, and whether it has puts.
+    async fn clear(&self, partition: &Partition, position: usize) -> Result<(Rc<Vec<Write>>, bool), Error> {
+        let origin = self.queues.borrow().flying.batches[position].batch.origin;
+        if let Some(origin) = origin.filter(|_| position >= partition.batches_sent()) {
+            self.shared.clock.confirm(origin, self.patience_left()).await?;
+        }
+        let flying = &self.queues.borrow().flying.batches[position];
+        Ok((flying.batch.writes.clone(), flying.has_puts))
+    }
+
+    async fn append(&self, partition: &Rc<Partition>) -> Result<(), Error> {
+        let (writes, has_puts) = self.clear(partition, 0).await?;
+        partition.append_as(has_puts, &writes, self.patience_left(), |write| self.note_committed(write)).await
+    }
+
+    #[inline]
+    fn wants_overlap(&self, partition: &Partition) -> bool {
+        self.shared.running_commits.get() <= MOST_COMMITS_TO_OVERLAP
+            && partition.takes_follower()
+            && !self.is_last_batch.get()
+            && !self.is_short_of_room()
+    }
+
+    /// S30: sends further batches while the oldest is being appended. It never ends by itself.
+    async fn send_followers<T>(self: &Rc<Self>, partition: &Rc<Partition>) -> T {
+        let is_ready = || {
+            let queues = &mut *self.queues.borrow_mut();
+            queues.flying.batches.len() > partition.batches_sent()
+                || !queues.staged.writes.is_empty()
+                    && queues.receipts.ledger().is_none_or(|ledger| ledger.can_overlap())
+                    && !self.may_have_feed(queues)
+        };
+        loop {
+            self.progressed.until(|| is_ready() && self.wants_overlap(partition)).await;
+            let position = partition.batches_sent();
+            if position == self.batches_in_flight() {
+                assert!(self.launch(), "it has writes");
+                self.admit_crowded_out(partition);
+            }
+            match self.clear(partition, position).await {
+                // The log has moved meanwhile.
+                Ok(_) if position != partition.batches_sent() => {}
+                Ok((writes, has_puts)) if partition.send_ahead(has_puts, &writes) => {
+                    self.queues.borrow_mut().flying.batches[position].has_followed = true;
+                }
+                _ => return pending().await,
+            }
+        }
+    }
+
+    /// Closes the staged batch, and returns whether it has anything to write.
+    fn launch(&self) -> bool {
         let queues = &mut *self.queues.borrow_mut();
         let has_puts =
             queues.staged.has_puts && queues.staged.writes.iter().any(|write| write.value.is_some());
         self.stage_feed(queues);
-        self.stage_receipts(queues).then(|| {
-            std::mem::swap(&mut queues.staged, &mut queues.flying);
-            queues.sent_jobs = queues.flying.jobs.len();
-            queues.note_flight();
-            (queues.flying.writes.clone(), has_puts)
-        })
+        let other_writes = queues.staged.writes.len();
+        if !self.stage_receipts(queues) {
+            return false;
+        }
+        let batch = std::mem::replace(&mut queues.staged, std::mem::take(&mut queues.flying.spare));
+        count(&self.pool_work, WORK_OF_A_WRITE * batch.writes.len());
+        let (sent_jobs, sheets) = (batch.jobs.len(), batch.writes.len() - other_writes);
+        queues.flying.batches.push_back(Flying { batch, sent_jobs, sheets, has_puts, has_followed: false });
+        queues.unconfirmed.note_launch();
+        true
     }
 
     /// Returns whether the key is known to have had a value.
@@ -94,17 +159,24 @@ impl<O: Operation> Ownership<O> {
 
     /// S13: the append vouches for the jobs that came before it was sent. Those that came later need a confirmation.
     fn acknowledge(self: &Rc<Self>, partition: &Partition) {
-        self.tell_observer(&self.queues.borrow().flying);
+        self.tell_observer(&self.queues.borrow().flying.batches[0].batch);
         let mut vouched = Finished::new();
-        self.take_sent(&mut vouched);
         {
             let (queues, mut latecomers) = (&mut *self.queues.borrow_mut(), Vec::new());
+            queues.take_sent(1, &mut vouched);
             queues.obstacle = None;
-            queues.receipts.ledger().into_iter().for_each(Ledger::commit);
-            queues.flying.drain_into(&mut latecomers);
-            latecomers
-                .into_iter()
-                .for_each(|job| self.await_confirmation(partition, queues, job, &mut vouched));
+            let Flying { mut batch, sheets, .. } = queues.flying.batches.pop_front().expect("it was saved");
+            queues.unconfirmed.note_ends(1);
+            queues.receipts.ledger().into_iter().for_each(|ledger| ledger.commit(sheets));
+            batch.drain_into(&mut latecomers);
+            queues.flying.spare = batch;
+            for job in latecomers {
+                let arrived = job.arrived;
+                self.await_confirmation(partition, queues, job, &mut vouched);
+                if !hooks::sabotaged("S31") {
+                    queues.unconfirmed.put_before_flight(arrived);
+                }
+            }
             if self.serving().is_none() {
                 self.take_back(queues);
             }
@@ -112,29 +184,25 @@ impl<O: Operation> Ownership<O> {
         vouched.tell(&Outcome::Done);
     }
 
-    pub fn take_sent(&self, finished: &mut Finished<O>) {
-        let queues = &mut *self.queues.borrow_mut();
-        queues.join_flight();
-        finished.extend(queues.flying.jobs.drain(..std::mem::take(&mut queues.sent_jobs)));
-    }
-
     /// Undoes a batch that failed, and everything that was executed on top of it.
     fn recover_from(self: &Rc<Self>, error: Error) {
         let mut in_doubt = Finished::new();
-        if error == Error::InDoubt {
-            self.take_sent(&mut in_doubt);
-        }
         {
             let queues = &mut *self.queues.borrow_mut();
-            queues.join_flight();
-            if error == Error::Full {
+            let batches = &mut queues.flying.batches;
+            if error == Error::InDoubt {
+                let last =
+                    batches.iter().rposition(|flying| flying.has_followed && !hooks::sabotaged("S30.doubt"));
+                queues.take_sent(last.unwrap_or(0) + 1, &mut in_doubt);
+            } else if error == Error::Full {
                 // S10: deletes that shared a batch with puts get another chance, on their own.
-                let sent = &mut queues.flying.jobs[..queues.sent_jobs];
+                let Flying { batch, sent_jobs, .. } = &mut batches[0];
+                let sent = &mut batch.jobs[..*sent_jobs];
                 sent.iter_mut().filter(|job| job.puts).for_each(|job| job.refuse(Refusal::Full));
             }
-            queues.sent_jobs = 0;
             queues.receipts.ledger().into_iter().for_each(Ledger::undo_flight);
-            queues.flying.drain_into(&mut queues.held);
+            queues.unconfirmed.note_ends(queues.flying.batches.len());
+            queues.flying.batches.drain(..).for_each(|mut flying| flying.batch.drain_into(&mut queues.held));
             self.take_back(queues);
             queues.held.iter_mut().for_each(|job| job.was_undone = true);
             queues.obstacle = Some(error.clone());

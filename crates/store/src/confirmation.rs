@@ -21,14 +21,14 @@ use crate::ownership::{Finished, Ownership, Queues};
 /// One partition's jobs that have been executed, and wrote nothing.
 pub(crate) struct Unconfirmed<O> {
     pub jobs: VecDeque<Job<O>>,
-    /// This many of the first arrived before the batch in flight left, and do not depend on it.
-    before_flight: usize,
+    /// For each batch in flight: this many of the first arrived before it left, and do not depend on it.
+    before_batches: Vec<usize>,
     is_listed: bool,
 }
 
 impl<O> Default for Unconfirmed<O> {
     fn default() -> Self {
-        Unconfirmed { jobs: VecDeque::new(), before_flight: 0, is_listed: false }
+        Unconfirmed { jobs: VecDeque::new(), before_batches: Vec::new(), is_listed: false }
     }
 }
 
@@ -36,7 +36,7 @@ impl<O: Operation> Unconfirmed<O> {
     /// A job that had to load goes ahead of those that arrived meanwhile, or it would wait for their confirmation too.
     fn insert(&mut self, job: Job<O>) {
         let position = self.jobs.partition_point(|other| other.arrived <= job.arrived);
-        self.before_flight += usize::from(position < self.before_flight);
+        self.before_batches.iter_mut().for_each(|count| *count += usize::from(position < *count));
         self.jobs.insert(position, job);
     }
 
@@ -45,25 +45,37 @@ impl<O: Operation> Unconfirmed<O> {
         while let Some(arrived) = self.jobs.front().map(|job| job.arrived).filter(|&at| partition.confirm(at))
         {
             while let Some(job) = self.jobs.pop_front_if(|job| job.arrived == arrived) {
-                self.before_flight = self.before_flight.saturating_sub(1);
+                self.note_gone(1);
                 finished.push(job);
             }
         }
     }
-}
 
-impl<O> Queues<O> {
-    pub fn note_flight(&mut self) {
-        self.unconfirmed.before_flight = self.unconfirmed.jobs.len();
+    #[inline]
+    fn note_gone(&mut self, gone: usize) {
+        self.before_batches.iter_mut().for_each(|count| *count = count.saturating_sub(gone));
     }
 
-    /// Such a job must not be run again, or refused, while a later write of its session may yet apply.
-    pub fn join_flight(&mut self) {
-        let count = std::mem::take(&mut self.unconfirmed.before_flight);
-        if count > 0 {
-            self.flying.jobs.splice(..0, self.unconfirmed.jobs.drain(..count));
-            self.sent_jobs += count;
-        }
+    pub fn note_launch(&mut self) {
+        self.before_batches.push(self.jobs.len());
+    }
+
+    /// For this many of the oldest batches.
+    pub fn note_ends(&mut self, batches: usize) {
+        self.before_batches.drain(..batches);
+    }
+
+    /// Those that arrived by `moment` did so before any of the batches left.
+    pub fn put_before_flight(&mut self, moment: Moment) {
+        let earlier = self.jobs.partition_point(|job| job.arrived <= moment);
+        self.before_batches.iter_mut().for_each(|count| *count = earlier.max(*count));
+    }
+
+    /// Those that arrived before the batch at this position left.
+    pub fn take_before(&mut self, position: usize) -> impl Iterator<Item = Job<O>> {
+        let count = self.before_batches[position];
+        self.note_gone(count);
+        self.jobs.drain(..count)
     }
 }
 

@@ -127,7 +127,7 @@ impl<O: Operation> Ownership<O> {
             charge.shrink_to(executed.own_bytes + 2 * queues.staged.bytes.saturating_sub(before));
             match dependency {
                 Dependency::None => {}
-                Dependency::Flying => queues.flying.charges.push(charge),
+                Dependency::Flying => queues.flying.newest().charges.push(charge),
                 Dependency::Staged => queues.staged.charges.push(charge),
             }
         }

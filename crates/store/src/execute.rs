@@ -166,7 +166,7 @@ impl<O: Operation> Ownership<O> {
         let (firsts, meter) = (&job.firsts, Meter::cheap(self.shared.wary_until.get()));
         let precedes = stored.iter().any(|stored| stored.identity.is_none());
         let pending =
-            (!precedes || hooks::sabotaged("S19.pending")).then_some([&queues.staged, &queues.flying]);
+            (!precedes || hooks::sabotaged("S19.pending")).then_some((&queues.staged, &queues.flying));
         let shelf =
             Shelf { ownership: self, pending, pinned: None, values: cached.values, serial: job.serial };
         let mut keys = Keys {
@@ -236,7 +236,7 @@ impl<O: Operation> Ownership<O> {
         }
         match self.issue_receipt(queues, &job, dependency) {
             Dependency::None => self.await_confirmation(partition, queues, job, finished),
-            Dependency::Flying => queues.flying.attach(job),
+            Dependency::Flying => queues.flying.newest().attach(job),
             Dependency::Staged => {
                 queues.staged.attach(job);
                 self.start_committing(partition);

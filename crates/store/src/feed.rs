@@ -153,17 +153,26 @@ impl<O: Operation> Ownership<O> {
         self.feed.saved.borrow_mut().get_or_insert(Head::of(value.as_ref()));
     }
 
-    /// For the batch that is about to leave. No other is in flight.
+    /// Each batch builds on the saved head, so none may then follow another (S30).
+    #[inline]
+    pub fn may_have_feed(&self, queues: &Queues<O>) -> bool {
+        let is_beginning = || queues.flying.find(self.shared.site.hash_in(HEAD, true), HEAD).is_some();
+        self.feed.is_wanted.get()
+            || !self.feed.saved.borrow().as_ref().is_some_and(Head::is_gone)
+            || !queues.flying.batches.is_empty() && is_beginning()
+    }
+
+    /// For the batch that is about to leave.
     #[inline]
     pub fn stage_feed(&self, queues: &mut Queues<O>) {
-        if self.feed.is_wanted.get() || !self.feed.saved.borrow().as_ref().is_some_and(Head::is_gone) {
+        if self.may_have_feed(queues) {
             self.extend_feed(queues);
         }
     }
 
     #[inline(never)]
     fn extend_feed(&self, queues: &mut Queues<O>) {
-        assert!(queues.flying.writes.is_empty(), "S40: the saved head is the newest");
+        assert!(queues.flying.batches.is_empty(), "S40: the saved head is the newest");
         let (feed, mut names) = (&self.feed, Vec::new());
         // C5: no batch leaves a partition that is being given away, but for those that jobs were waiting for.
         let begins = feed.is_wanted.take() && self.serving().is_some();

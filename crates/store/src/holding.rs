@@ -35,10 +35,7 @@ impl<O: Operation> Ownership<O> {
 
     /// Undoes every job that has not been sent, and holds them all in their order of submission.
     pub fn take_back(self: &Rc<Self>, queues: &mut Queues<O>) {
-        queues.join_flight();
-        queues.held.append(&mut queues.unconfirmed.jobs);
-        // These came after the batch left, and wrote nothing. They must not be answered ahead of the others.
-        queues.held.extend(queues.flying.jobs.drain(queues.sent_jobs..));
+        queues.take_back_readers();
         queues.staged.drain_into(&mut queues.held);
         queues.receipts.ledger().into_iter().for_each(Ledger::undo_staged);
         self.take_back_lines(queues);
@@ -89,8 +86,7 @@ impl<O: Operation> Ownership<O> {
         let queues = self.queues.borrow();
         let jobs = queues
             .flying
-            .jobs
-            .first()
+            .oldest_job()
             .into_iter()
             .chain(queues.lines.jobs())
             .chain(queues.unconfirmed.jobs.front());
@@ -104,7 +100,7 @@ impl<O: Operation> Ownership<O> {
     /// How long until the batch in flight would be refused, were it still unsent.
     pub fn patience_left(&self) -> Duration {
         let age =
-            self.queues.borrow().flying.jobs.first().map_or(0, |job| self.ticks_since(job.submitted_tick));
+            self.queues.borrow().flying.oldest_job().map_or(0, |job| self.ticks_since(job.submitted_tick));
         TICK * (UNSENT_PATIENCE.saturating_sub(age) + 1)
     }
 
@@ -118,10 +114,10 @@ impl<O: Operation> Ownership<O> {
         let age = |job: &Job<O>| self.ticks_since(job.submitted_tick);
         let (mut in_doubt, mut refused) = (Finished::new(), Finished::new());
         let sent_too_long =
-            self.queues.borrow().flying.jobs.first().is_some_and(|job| age(job) > sent_patience);
+            self.queues.borrow().flying.oldest_job().is_some_and(|job| age(job) > sent_patience);
         if sent_too_long {
             hooks::probe("store: an append's outcome was not known in time");
-            self.take_sent(&mut in_doubt);
+            self.queues.borrow_mut().take_sent(usize::MAX, &mut in_doubt);
         }
         let refusal = {
             let queues = &mut *self.queues.borrow_mut();

@@ -12,6 +12,7 @@ use tenure_pool::{Moment, PartitionId};
 use crate::batch::Batch;
 use crate::confirmation::{Confirmations, Unconfirmed};
 use crate::feed::Feed;
+use crate::flight::Flight;
 use crate::job::Job;
 use crate::lines::Lines;
 use crate::loads::{LOOKUPS_AT_ONCE, Loads};
@@ -52,7 +53,7 @@ pub(crate) struct Ownership<O> {
     pub cycles_barred: Cell<bool>,
     /// A handover is waiting for the batch in flight, so the partition pauses when that has ended.
     pub is_last_batch: Cell<bool>,
-    /// Notified when a commit or a cycle ends, and when the standing changes.
+    /// Notified when a commit or a cycle ends, when a batch could follow another, and when the standing changes.
     pub progressed: Signal,
 }
 
@@ -63,21 +64,19 @@ pub(crate) struct Queues<O> {
     pub lines: Lines<O>,
     pub unconfirmed: Unconfirmed<O>,
     pub staged: Batch<O>,
-    pub flying: Batch<O>,
+    pub flying: Flight<O>,
     pub receipts: Receipts,
     /// From this many bytes, the staged batch takes no more keys.
     pub batch_bytes: usize,
     /// The staged batch takes only tombstones. See [`crate::shortage`].
     pub bars_puts: bool,
-    /// The flying jobs before this position were there when the batch left; the rest only read.
-    pub sent_jobs: usize,
     /// Why jobs are waiting, if that is known.
     pub obstacle: Option<Error>,
 }
 
 impl<O: Operation> Queues<O> {
     pub fn jobs(&self) -> usize {
-        let in_batches = self.staged.jobs.len() + self.flying.jobs.len();
+        let in_batches = self.staged.jobs.len() + self.flying.jobs();
         self.held.len() + self.lines.jobs().count() + self.unconfirmed.jobs.len() + in_batches
     }
 }
@@ -128,11 +127,10 @@ impl<O: Operation> Ownership<O> {
             lines: Lines::default(),
             unconfirmed: Unconfirmed::default(),
             staged: Batch::default(),
-            flying: Batch::default(),
+            flying: Flight::default(),
             receipts: Receipts::Unread,
             batch_bytes: shared.pool.layout().segment_bytes as usize,
             bars_puts: false,
-            sent_jobs: 0,
             obstacle: None,
         };
         Ownership {

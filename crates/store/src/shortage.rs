@@ -33,7 +33,7 @@ impl<O: Operation> Ownership<O> {
         let has_failed = appended.as_ref().is_err_and(Error::is_lack_of_room);
         if has_failed
             || appended.is_ok()
-                && queues.flying.jobs.first().is_some_and(is_slow)
+                && queues.flying.oldest_job().is_some_and(is_slow)
                 && self.shared.site.is_tight()
         {
             self.shared.shortage_tick.set(Some(self.shared.tick.get()));

@@ -57,6 +57,7 @@ pub(crate) struct Shared {
     pub losses: Cell<u64>,
     /// Counts rounds of upkeep. It is the clock for jobs' patience, and stands still while the worker does.
     pub tick: Cell<u32>,
+    pub running_commits: Cell<usize>,
     pub running_cycles: Cell<usize>,
     pub running_checks: Cell<usize>,
     pub cycle_ended: Signal,
@@ -115,6 +116,7 @@ impl<O: Operation> Store<O> {
             changed: Signal::default(),
             losses: Cell::new(0),
             tick: Cell::new(0),
+            running_commits: Cell::new(0),
             running_cycles: Cell::new(0),
             running_checks: Cell::new(0),
             cycle_ended: Signal::default(),

@@ -223,9 +223,9 @@ impl<O: Operation> Queues<O> {
     /// The pending write or the load that `value`, a state of this key, lies in.
     #[cold]
     pub fn holder_of(&self, hash: KeyHash, key: &[u8], value: &[u8]) -> Option<&Bytes> {
-        let written = [&self.staged, &self.flying].map(|batch| batch.find(hash, key)?.value.as_ref());
+        let written = self.pending(hash, key).and_then(|(write, _)| write.value.as_ref());
         let loaded = self.lines.loaded(hash, key).and_then(|loaded| loaded.as_ref().ok()?.as_ref());
-        let mut holders = written.into_iter().chain([loaded]).flatten().map(|held| &held.bytes);
+        let mut holders = written.into_iter().chain(loaded).map(|held| &held.bytes);
         holders.find(|bytes| std::ptr::eq(&bytes[..], value))
     }
 }

@@ -14,6 +14,7 @@ use tenure_verbs::Link;
 use super::Write;
 use super::encode::Encoded;
 use super::layout::{Step, lay_out};
+use super::overlap::{Follower, Overlap};
 use crate::authority::Authority;
 use crate::format::opening::FIRST_BATCH_AT;
 use crate::format::place::Segment;
@@ -96,7 +97,7 @@ impl Partition {
     ) -> Result<(), Error> {
         let deadline = now() + PATIENCE.min(room_patience);
         let mut attempt = Attempt { purpose, is_in_doubt: false, closed_by: None, deadline };
-        assert!(!self.log.borrow().is_appending, "one batch is in flight at a time");
+        assert!(!self.log.borrow().is_appending, "one batch is appended at a time");
         self.log.borrow_mut().is_appending = true;
         let saved = loop {
             let outcome = self.try_append(writes, &mut attempt).await;
@@ -141,6 +142,14 @@ impl Partition {
         attempt: &mut Attempt,
     ) -> Result<Option<(Vec<Step<'a>>, Encoded, Vec<Claimed>)>, Error> {
         let (segments, authority) = (self.segments(), &self.authority);
+        let follower = self.log.borrow_mut().overlap.as_mut().and_then(Overlap::next_follower);
+        if let Some(Follower { encoded, written }) = follower {
+            let (offset, listed) = (encoded.pieces[0].at.offset, self.log.borrow().listings.len());
+            assert_eq!(offset, self.log.borrow().end.offset as usize, "S30: all before it are saved");
+            let steps = lay_out(&segments.geometry, offset, listed, writes);
+            let is_saved = self.extend_run(&encoded, written.await, &mut Vec::new(), attempt)?;
+            return Ok(is_saved.then_some((steps, encoded, Vec::new())));
+        }
         if !authority.may_send() {
             Box::pin(authority.await_sending(now() + PATIENCE)).await?;
         }
@@ -192,28 +201,42 @@ impl Partition {
         let mut fresh: Vec<Claimed> = self.log.borrow_mut().spares.drain(..needed).collect();
         let opening = open.is_none().then(|| authority.opening());
         let encoded = self.encode(&steps, writes, opening, fresh.iter().map(Claimed::cursor), bytes);
-        // C12: a deposed owner that went on appending could outrun its heir's re-stamp for ever.
-        authority.confirm(segments.pool.moment());
         let is_saved = match opening {
-            None => self.extend_run(&encoded, &links, &mut fresh, attempt).await?,
+            None => {
+                fresh.iter_mut().for_each(Claimed::keep);
+                self.log.borrow_mut().overlap = Overlap::behind(&encoded, steps.len());
+                self.extend_run(&encoded, self.send(&encoded, &links).await, &mut fresh, attempt)?
+            }
             Some(_) => Box::pin(self.open_run(&encoded, &links, &mut fresh, attempt)).await?,
         };
         Ok(is_saved.then_some((steps, encoded, fresh)))
     }
 
-    async fn extend_run(
+    pub(super) fn send(&self, encoded: &Encoded, links: &[Link]) -> impl Future<Output = Written> + use<> {
+        // C12: a deposed owner that went on appending could outrun its heir's re-stamp for ever.
+        let written = self.segments().write(self.id, &encoded.pieces, links);
+        self.authority.confirm(self.segments().pool.moment());
+        written
+    }
+
+    /// Takes in what became of a batch that was sent to the open run. True if it is saved.
+    fn extend_run(
         &self,
         encoded: &Encoded,
-        links: &[Link],
+        written: Written,
         linked: &mut Vec<Claimed>,
         attempt: &mut Attempt,
     ) -> Result<bool, Error> {
-        linked.iter_mut().for_each(Claimed::keep);
-        let written = self.segments().write(self.id, &encoded.pieces, links).await;
+        let overlap = self.log.borrow_mut().overlap.take();
         // C7: a root may have closed the run meanwhile, before this batch.
         if written == Written::Saved && (self.open_cursor().is_some() || hooks::sabotaged("C7.believed")) {
             self.authority.note_saved(encoded.end_in(self.log.borrow().end.run));
+            self.log.borrow_mut().overlap =
+                overlap.and_then(|overlap| overlap.without_first(encoded.records()));
             return Ok(true);
+        }
+        if overlap.is_some_and(|overlap| overlap.batches > 1) {
+            hooks::probe("log: followers failed with the batch ahead of them");
         }
         attempt.is_in_doubt |= written != Written::Refused && !hooks::sabotaged("S3.append");
         if matches!(written, Written::Refused | Written::Disputed) {
@@ -243,7 +266,7 @@ impl Partition {
         fresh: &mut [Claimed],
         attempt: &mut Attempt,
     ) -> Result<bool, Error> {
-        let writing = self.segments().write(self.id, &encoded.pieces, links);
+        let writing = self.send(encoded, links);
         hooks::probe("cut: a new run's first record was sent");
         let is_saved = hooks::sabotaged("C7.early") || writing.await == Written::Saved;
         // C13: a copy that has restarted since it answered may have been checked already.
@@ -289,17 +312,17 @@ impl Partition {
     }
 
     /// C7: never because all are slow, so only if some pair is fitter.
+    pub(super) fn is_unfit(&self, cursor: Cursor) -> bool {
+        self.segments().has_restarted(cursor) && !hooks::sabotaged("C6.boot")
+            || self.site.space.has_fitter_pair(self.id, &cursor.segment.members())
+    }
+
     fn close_run_if_unfit(&self) {
-        let (segments, space) = (self.segments(), &self.site.space);
-        let is_unfit = |cursor: Cursor| {
-            segments.has_restarted(cursor) && !hooks::sabotaged("C6.boot")
-                || space.has_fitter_pair(self.id, &cursor.segment.members())
-        };
-        if self.open_cursor().is_some_and(is_unfit) {
+        if self.open_cursor().is_some_and(|cursor| self.is_unfit(cursor)) {
             hooks::probe("cut: a copy had failed");
             self.authority.close_run();
         }
-        self.log.borrow_mut().spares.retain(|spare| !is_unfit(spare.cursor()));
+        self.log.borrow_mut().spares.retain(|spare| !self.is_unfit(spare.cursor()));
     }
 
     /// Claims until `needed` spares are on one pair.

@@ -2,7 +2,7 @@
 
 use bytes::BytesMut;
 use smallvec::SmallVec;
-use tenure_host::next_turn;
+use tenure_host::{hooks, next_turn};
 
 use super::layout::Step;
 use super::{Log, Write};
@@ -25,9 +25,17 @@ pub(super) struct Encoded {
 }
 
 impl Encoded {
+    pub fn records(&self) -> usize {
+        self.pointers.len()
+    }
+
     pub fn end_in(&self, run: u64) -> LogPosition {
         LogPosition { run, segment: self.end.segment, offset: self.end.offset as u32 }
     }
+}
+
+pub(super) fn records_length(steps: &[Step<'_>]) -> usize {
+    steps.iter().map(|step| step.head.record_length(step.part.len())).sum()
 }
 
 impl Partition {
@@ -35,9 +43,8 @@ impl Partition {
     /// costs, and unlike the rest it can be spread over turns.
     pub(super) async fn buffer_for(&self, steps: &[Step<'_>], new_segments: usize) -> BytesMut {
         const BYTES_PER_TURN: usize = 4 << 20;
-        let length: usize = steps.iter().map(|step| step.head.record_length(step.part.len())).sum();
         let footers = new_segments * self.segments().geometry.segment_bytes / 16;
-        let capacity = OPENING_BYTES + length + MARKER_BYTES + footers;
+        let capacity = OPENING_BYTES + records_length(steps) + MARKER_BYTES + footers;
         let mut bytes = BytesMut::with_capacity(capacity);
         while bytes.len() + BYTES_PER_TURN < capacity {
             next_turn().await;
@@ -47,8 +54,8 @@ impl Partition {
         bytes
     }
 
-    /// With an `opening`, the batch starts a run in the first of the `fresh` segments. Otherwise it goes on at the
-    /// log's cursor.
+    /// With an `opening`, the batch starts a run in the first of the `fresh` segments. Otherwise it goes on after the
+    /// last that was sent.
     pub(super) fn encode(
         &self,
         steps: &[Step<'_>],
@@ -66,7 +73,8 @@ impl Partition {
             }
             None => {
                 let review_at_ms = log.chain.links.back().expect("a chain has an open segment").review_at_ms;
-                (log.cursor.expect("the run is open"), log.chain.open_slot(), &log.listings[..], review_at_ms)
+                let end = log.overlap.as_ref().map(|overlap| overlap.end).or(log.cursor);
+                (end.expect("the run is open"), log.chain.open_slot(), &log.listings[..], review_at_ms)
             }
         };
         let (mut pieces, mut listings) = (SmallVec::new(), Vec::with_capacity(steps.len()));
@@ -92,10 +100,12 @@ impl Partition {
             earliest_deadline_ms = earliest_deadline_ms.min(step.head.deadline_ms.unwrap_or(u64::MAX));
             pointers.push(pointer);
         }
-        // C6: one batch is in flight at a time, so all before this one are saved. So is this one, by the time that
-        // any root names a run which it opens.
+        // C6: a batch that opens a run is saved by the time that any root names that.
         let may_have_one_copy = opening.is_none() && at.segment.copies().len() > 1;
-        let end = at.advance(self.id, Marker::fresh(self.epoch(), may_have_one_copy.into()), &mut bytes);
+        let ahead =
+            log.overlap.as_ref().filter(|_| !hooks::sabotaged("S30.count")).map_or(0, |it| it.batches);
+        let unsaved_batches = if may_have_one_copy { ahead + 1 } else { 0 };
+        let end = at.advance(self.id, Marker::fresh(self.epoch(), unsaved_batches), &mut bytes);
         pieces.push(Piece { at, bytes: bytes.freeze() });
         Encoded { pieces, pointers, listings, end, opens_run: opening.is_some() }
     }

@@ -7,6 +7,7 @@ mod append;
 mod encode;
 mod layout;
 mod lone;
+mod overlap;
 mod remains;
 mod replay;
 mod settle;
@@ -19,6 +20,7 @@ pub(crate) use lone::LoneBatches;
 pub(crate) use replay::Replay;
 pub(crate) use settle::{Settled, Walk, can_settle, longest, read_open_run, settle};
 
+use self::overlap::Overlap;
 use crate::format::footer::Listing;
 use crate::format::manifest::Tally;
 use crate::format::place::{Location, Pointer, Segment};
@@ -102,7 +104,7 @@ impl Chain {
     }
 }
 
-/// It covers only what is saved.
+/// But for `overlap`, it covers only what is saved.
 pub(crate) struct Log {
     pub chain: Chain,
     pub end: LogPosition,
@@ -118,6 +120,7 @@ pub(crate) struct Log {
     spares: Vec<Claimed>,
     is_fetching_spare: bool,
     pub is_appending: bool,
+    overlap: Option<Overlap>,
     /// Unanswered writes of a marker alone.
     pub markings: usize,
     /// Nothing has been appended since it was last tended.
@@ -138,6 +141,7 @@ impl Log {
             spares: Vec::new(),
             is_fetching_spare: false,
             is_appending: false,
+            overlap: None,
             markings: 0,
             was_quiet: false,
         }

@@ -18,6 +18,7 @@ use tenure_host::hooks;
 use tenure_pool::{Lane, MemberId, PartitionId};
 
 use super::LoneBatches;
+use super::overlap::MOST_IN_FLIGHT;
 use super::replay::{Closed, Ending, Replay};
 use crate::Error;
 use crate::format::place::{Location, Place};
@@ -74,10 +75,15 @@ impl Walk {
         self.replay.boundaries.len() - 1
     }
 
+    /// Of the last ones, the most that the other copy may lack.
+    fn unsaved_batches(&self) -> usize {
+        self.marker().map_or(MOST_IN_FLIGHT, |marker| marker.unsaved_batches).into()
+    }
+
     /// As far as no cut can undo.
     pub fn saved(&self) -> Replay {
-        let (mut replay, unsaved) = (self.replay.clone(), self.marker().map_or(1, |it| it.unsaved_batches));
-        replay.cut_at(self.batches().saturating_sub(unsaved.into()));
+        let mut replay = self.replay.clone();
+        replay.cut_at(self.batches().saturating_sub(self.unsaved_batches()));
         replay
     }
 
@@ -253,7 +259,6 @@ pub(crate) async fn settle(
         return Ok(Settled { replay: source.replay, cursor: Some(cursor), lone: None });
     }
 
-    let unsaved = source.marker().map_or(1, |marker| marker.unsaved_batches.into());
     let (kept, lone) = if is_all_trusted {
         hooks::probe("settle: cut at the shorter of two trusted copies");
         (if hooks::sabotaged("C8.longer") { source.batches() } else { common }, None)
@@ -263,7 +268,7 @@ pub(crate) async fn settle(
         } else {
             "settle: cut by untrusted copies"
         });
-        let kept = common.max(source.batches().saturating_sub(unsaved));
+        let kept = common.max(source.batches().saturating_sub(source.unsaved_batches()));
         (
             kept,
             LoneBatches::after(kept, source.member, source.replay.clone(), segments.geometry.segment_bytes),

@@ -26,6 +26,7 @@ pub(crate) use self::reaper::{Paging, reap_some};
 pub(crate) use self::settlement::Settlement;
 use crate::batch::Batch;
 use crate::budget::Cache;
+use crate::flight::Flight;
 use crate::ownership::Ownership;
 use crate::stats::count;
 use crate::{Keys, Operation};
@@ -65,7 +66,7 @@ pub(crate) trait FindPage {
 pub(crate) struct Shelf<'a, O> {
     pub ownership: &'a Ownership<O>,
     /// The newer first. `None` for a read that precedes them.
-    pub pending: Option<[&'a Batch<O>; 2]>,
+    pub pending: Option<(&'a Batch<O>, &'a Flight<O>)>,
     pub pinned: Option<&'a Pinned>,
     pub values: &'a Values,
     /// The job's.
@@ -87,8 +88,10 @@ impl<O: Operation> FindPage for Shelf<'_, O> {
     fn find(&self, key: Key) -> Option<Page<'_>> {
         let shared = &*self.ownership.shared;
         let hash = shared.site.hash_in(&key, true);
-        let mut pending = self.pending.iter().flatten().filter(|_| !hooks::sabotaged("S19.committed"));
-        if let Some(write) = pending.find_map(|batch| batch.find(hash, &key)) {
+        let pending = self.pending.filter(|_| !hooks::sabotaged("S19.committed"));
+        if let Some(write) =
+            pending.and_then(|(staged, flying)| staged.find(hash, &key).or_else(|| flying.find(hash, &key)))
+        {
             return Some(write.value.as_ref().map(|value| &value.bytes).into());
         } else if let Some(pinned) = self.pinned.and_then(|pinned| pinned.get(&key)) {
             return Some(pinned.as_ref().into());

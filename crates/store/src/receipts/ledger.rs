@@ -61,7 +61,7 @@ fn time_of(sending: &Sending) -> u64 {
     sending.first_sent_ms.min(u64::MAX - 1)
 }
 
-/// A sheet that the batch in flight writes or deletes.
+/// A sheet that a batch in flight writes or deletes.
 struct Rewrite {
     sheet: usize,
     added: Pile,
@@ -170,9 +170,16 @@ impl Ledger {
         });
     }
 
+    /// Whether the next batch may leave before those in flight have ended: one sheet that they leave alone must suffice.
+    pub fn can_overlap(&self) -> bool {
+        let new_bytes = self.staged.bytes + self.loose.bytes;
+        (0..SHEETS).any(|sheet| {
+            self.sheets[sheet].bytes + new_bytes <= self.half_sheet_bytes && self.is_at_rest(sheet)
+        })
+    }
+
     /// What the next batch must write, or delete. It is in flight until [`Self::commit`] or [`Self::undo_flight`].
     pub fn launch(&mut self, senders: &Senders, must_write: bool) -> Vec<(sheet::Key, Option<Bytes>)> {
-        assert!(self.flight.is_empty(), "one batch is in flight at a time");
         self.loose.discard_acknowledged(&mut self.kept, senders);
         let has_news = self.is_floor_unsaved || self.staged.bytes + self.loose.bytes > 0;
         if !(must_write || has_news) {
@@ -235,8 +242,9 @@ impl Ledger {
         self.wants_tidying
     }
 
-    pub fn commit(&mut self) {
-        for Rewrite { sheet, added, stored_bytes } in self.flight.drain(..) {
+    /// For the oldest batch in flight, which wrote this many.
+    pub fn commit(&mut self, sheets: usize) {
+        for Rewrite { sheet, added, stored_bytes } in self.flight.drain(..sheets) {
             added
                 .ids
                 .iter()
