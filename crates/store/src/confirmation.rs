@@ -12,7 +12,7 @@ use std::rc::{Rc, Weak};
 use futures_util::future::{Either, select};
 use tenure_host::{Signal, hooks, sleep, spawn};
 use tenure_partition::Partition;
-use tenure_pool::{Leases, Moment, Pool, SECOND_CHOICE_AFTER};
+use tenure_pool::{Leases, Moment, Pool};
 
 use crate::Operation;
 use crate::job::Job;
@@ -99,7 +99,7 @@ impl<O: Operation> Confirmations<O> {
         let (mut waiting, is_idle) = (Vec::new(), || self.waiting.borrow().is_empty());
         loop {
             self.more_waiting.until(|| !is_idle()).await;
-            let (since, mut patience) = (pool.moment(), sleep(SECOND_CHOICE_AFTER));
+            let (since, mut patience) = (pool.moment(), sleep(pool.hedge_after()));
             let mut slow = None;
             loop {
                 // The first time too: the answer may have come between a job's enlisting and this task's waking.
