@@ -13,6 +13,7 @@ mod losses;
 mod members;
 mod merges;
 mod news;
+mod overlaps;
 mod owners;
 mod pages;
 mod puppet;
@@ -176,6 +177,8 @@ pub enum Drill {
     FewClocks,
     /// A drill: a compute node's clocks stand still through a pause
     StoppedClock,
+    /// A drill: a copy or the owner fails while several batches are in flight
+    Overlaps,
     /// A drill: nodes stutter, all together and then alone, and only one that does so alone may be avoided
     SlowNodes,
     /// A drill: all clocks go back after a field of a hash was seen to have expired
@@ -199,6 +202,8 @@ impl Drill {
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
             NewerSeats => None,
             ScatteredShrinking | ExpiredField | Feed => None,
+            Overlaps => Some(2),
+            ExpiredField => None,
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove => Some(2),
             FoldedCopies | ReturningMembers => Some(2),
             SlowNodes | LaggingCheck | StoppedInADrain | OldDiskThenLoss => Some(2),
@@ -327,6 +332,7 @@ impl Drill {
             Drill::TwoLosses => losses::two_losses(cluster).await,
             Drill::RottenRecords => cluster.cast(&Cues::default(), rot::own_rotten_records).await,
             Drill::SharedNames => hidden::share_names(cluster).await,
+            Drill::Overlaps => overlaps::fail_with_batches_in_flight(cluster).await,
             Drill::Repeats => repeats::send_again(cluster).await,
             Drill::GivenUpWrites => forwarding::give_up_and_write_again(cluster).await,
             Drill::BehindAGateway => gateway::keep_order(cluster).await,
