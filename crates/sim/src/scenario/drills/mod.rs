@@ -203,7 +203,6 @@ impl Drill {
             NewerSeats => None,
             ScatteredShrinking | ExpiredField | Feed => None,
             Overlaps => Some(2),
-            ExpiredField => None,
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove => Some(2),
             FoldedCopies | ReturningMembers => Some(2),
             SlowNodes | LaggingCheck | StoppedInADrain | OldDiskThenLoss => Some(2),
