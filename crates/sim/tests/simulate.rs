@@ -58,6 +58,7 @@ const SABOTAGES: &[&str] = &[
     "S21",
     "S21.refused",
     "S22",
+    "S27",
     "S23",
     "S25",
     "S19.committed",
