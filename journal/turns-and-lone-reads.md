@@ -37,6 +37,7 @@ The script therefore counts the tasks that requests pass through by themselves. 
 | 512 requests a turn, not 128 | In both rows above | | **4.4, 4.9** |
 
 In another sitting, all of it took the mix from 7.4 and 7.3 µs to 4.7 and 4.1. Only `GET`s went from 2.8 to 2.2, and uniform ones from 3.5 to 2.4 and 2.7. Pooled was 16.0 and 15.2 before, and 14.6 and 15.6 after.
+In a third, the mix went from 7.6 to 5.3, and pooled from 19.3, 18.9 and 19.4 to 15.1, 17.9 and 19.3. A lone client got 9,000 answers a second from both.
 
 **The length of a turn gained most.** A frame costs a memory node as much as thirty reads do, and a turn of 128 put about twenty in each. The limit binds only when several connections have a backlog.
 
@@ -83,6 +84,7 @@ What limits each:
 Wrong guesses:
 
 - That the cost was in moves, allocations and lines. Removing most of those gained 5 to 10%. No instruction has over 1.5% of the samples: the rest is hundreds of checks, each needed, at about one instruction a cycle.
-- That reading sockets in groups would take most of a pooled request's extra user time. Its extra instructions fell from 3,500 to 2,000, but all servers' time fell by no more than the noise.
+- That reading sockets in groups would take most of a pooled request's extra user time. Its extra instructions fell from 3,500 to 2,000, but all servers' time fell by about 5% in the median of five steps, which is within the noise.
 
 A `GET` still allocates three times: its operation, its job and its reply. Not tried: profile-guided optimisation, which suits such a profile; and a cheaper append, which runs about 15,000 instructions and seldom carries two writes.
+`experiments/inlined-socket-calls.patch` inlines the callers of a socket's system calls, each of which shows about 50 ns in a pooled profile, perhaps for a mispredicted return. It was never timed.
