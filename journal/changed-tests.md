@@ -139,3 +139,16 @@ A second reader, a model, compared these, up to `9638efc`, with their forms at t
 | The collections' model store | As strict. It also drops the old pages when a head names a new collection, as trimming by copying needs. No unused page may remain. |
 | The collections' model, the simulator's hashes, `slow_moves` | Stricter: room may be short, fields have deadlines, and `strict=1` fails on errors and long waits. |
 | The drills of twins, `cli/names.rs` | The same steps and checks, in shared functions. Each has one more case. |
+
+## Changes since `a1a5019`
+
+A model that wrote none of these changes compared them with their forms at that commit.
+
+| Test | Verdict |
+|---|---|
+| `redirect_to_itself` | As strict. Its set-up starts over until the key returns to the lister, which the planner never promised. The trigger and the verdict are the same, and the leaver must now have exited. |
+| `crowded`, idle owners | **Reversed, with the rule (C21).** They had to move values, and now must clean and move none. Puts still may not be refused. |
+| The simulator's check that no value moves | Stricter: low space is no excuse. It also sees placed mutations, and now looks at each mutation by itself. |
+| The simulator's client | At a gateway only, it lets a connection be served after a refusal has reached it, as is promised there. |
+| `scripts`, an undeclared key | **Changed, with the feature:** the error is now for a key of another slot. |
+| A memory node's file of a later version; `dev` | As strict. |

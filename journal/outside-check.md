@@ -654,7 +654,7 @@ A model that wrote no product code checked each piece as it was merged, on debug
 | The fixes of those two | `5d49aea` | B176's script three times and its control; B49's | 5 | All passed. The 22 leavers failed none of 5,159 requests |
 
 Both regressions came with the new rules for moves, and passed the simulator's fresh seeds. Only the old bugs' scripts showed them, so the slow ones are worth running after any change to the planner.
-The loads were not repeated after `1068d11`. Not tried: raising the level under load, twin disks on real processes, `KEYS` and `RANDOMKEY`, torn disks, and anything at full size.
+The loads were not repeated after `1068d11`. Nothing was tried at full size.
 
 ### Collections in the audit
 
@@ -667,3 +667,39 @@ One client for each collection, with an exact copy, would have been simpler, but
 An outside load once failed its limit on recovery, in one run of four, by two commands. It excuses a fault's keys for 4.75 s, and gives a command that is sent at the end of that time only 0.25 s more.
 In two runs of `9493c1a`, no recovery took over 1.35 s, and a late partition would have made thousands overdue. With files in memory no wait outside a fault passed 90 ms. On a shared disk, five seconds
 with no fault had waits of 264 to 779 ms. So a stalled sync at the end of an excuse is the likely cause. The failure itself was not reproduced.
+
+## The checks since `a1a5019`
+
+Another model, which wrote none of these pieces, checked them on debug builds, on four cores of a busy machine.
+
+| Piece | Commit | Run | Checked | Result |
+|---|---|---|---|---|
+| The planner, receipts and collections | `a1a5019` | The simulator | 4,394 seeds, 16,537,341 operations | One failed: [`accept-loss` kept half a collection](bugs/accept-loss-keeps-half-a-collection.md) |
+| A worker that has nothing | `a1a5019` | By reading | | [The rule was off while any slot was hot](standing-still.md#a-worker-that-was-left-with-nothing) |
+| Raising the level | `a1a5019` | `levels`, 3 runs | 603,333 answers | Held |
+| Twin disks | `a1a5019` | `twins`, 3 runs | 242,796 answers | Held. `9493c1a` failed 3 runs of 3 |
+| `KEYS`, `RANDOMKEY`, watched fields | `a1a5019` | `listings`, 3 runs | 7,823 listings, 17,077 draws, 1,622 watches | Held. 236 more listings failed beside a fault, as they may |
+| B174 to B186 | `414862d` | Their 14 first scripts, once | | As before: all but B179's last step |
+| Placed mutations (D1) | `c0cf987` | `torn_verbs`, `torn_cluster` | 297 power cuts, 167 with torn sectors; 644,320 mutations; 209,557 requests | Held. How many were placed was not counted |
+| The gateway | `c0cf987` | `gateways`, with one fault at a time and with three | 3,854,688 requests on shared counters, and 566,712 of the audit's | No request through a gateway's pipelines failed or ran twice. **Seven reads went backwards**: see below |
+| The same | `3f295fb` | `impatience`, 2 runs | 1,210,166 writes, beside 3,702 that were given up | None landed late |
+| Folded copies (C21) | `3f295fb` | `folds`, 3 seeds | 29 outages, and then 11 old disks and 7 empty ones | Every key and backup was right |
+| All of those | `3f295fb` | The simulator | 1,347 seeds, 4,802,467 operations. 445 placed a mutation, and 40 folded | Held |
+| Files as people save them | `9a394df` | Passwords, secrets, certificates and keys, with other line ends, marks and spaces | 63 files | Each worked, but for the empty ones, whose errors say so |
+
+### A read that went backwards through a gateway
+
+One connection sent `GET z`, `MGET z x` and `INCR x`. The write carried the `MGET`, with which it shares a key (S25), and not the `GET`. The owner died. So the `MGET` was answered from the receipt, and the `GET` ran again on the heir and saw a later value.
+It was suspected from the code, and the load was written for it. The audit ran beside it and saw nothing: its pipelines seldom have three requests for one group, which another client writes just then.
+
+### The constants of time
+
+Each of the 21 that came between `9493c1a` and `a1a5019` was read with its uses. No right answer rests on one.
+
+| Constant | When it runs out |
+|---|---|
+| A receipt's life | The floor rises in the same batch, and a repeat gets `UNKNOWN`. But a sheet that is *damaged* is taken to cover only writes first sent up to that long ahead, so a sender's clock that is over two minutes fast could then run one twice. |
+| A staging key's life | Adopting it counts its members, and fails. |
+| A key's wait for a front's word, its memory of that, the time for repeats, the limit on `KEYS` | An error, or `UNKNOWN` |
+| An offer's life and freshness, and the wait for the other promises | The seats decide, by CAS. At worst a takeover follows. |
+| The rest | They pace polls, moves, repairs and the tools' waits. |
