@@ -214,8 +214,10 @@ class Steps(Hosts):
                 say(" ", text(node.listen), error)
 
     def step_verify(self):
-        if self.load.longest > 3 or len(self.load.notes) > 25:
-            self.faults.append(f"a wait of {self.load.longest:.1f} s and {len(self.load.notes)} errors")
+        # A request that is still stuck counts too.
+        with self.load.locks[0], self.load.locks[1], self.load.locks[2]:
+            if self.load.longest > 3 or len(self.load.notes) > 25:
+                self.faults.append(f"a wait of {self.load.longest:.1f} s and {len(self.load.notes)} errors")
         self.load.verify()
 
 
