@@ -152,3 +152,7 @@ A model that wrote none of these changes compared them with their forms at that 
 | The simulator's client | At a gateway only, it lets a connection be served after a refusal has reached it, as is promised there. |
 | `scripts`, an undeclared key | **Changed, with the feature:** the error is now for a key of another slot. |
 | A memory node's file of a later version; `dev` | As strict. |
+| A blocking command that would wait; `SELECT` of an unknown database | **Changed, with the features.** |
+| Pool, adding a member twice; `cli/copies`, an entry's flag; the tests of `import --follow` | As strict: a narrower error, a new offset, and a new name. |
+
+That reader also changed the loads. `steps` now counts a wait that has not ended, and `libraries`, `limits` and `backup_of_damage` have verdicts. `tools_on_hung_disk` and `idle_cost_of_witnesses` judged nothing, and were deleted.
