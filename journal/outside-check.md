@@ -687,6 +687,8 @@ Another model, which wrote none of these pieces, checked them on debug builds, o
 | All of those | `3f295fb` | The simulator | 1,347 seeds, 4,802,467 operations. 445 placed a mutation, and 40 folded | Held |
 | Reads in two stages, the tick; from `151023f` also slow nodes | `9a394df`, `151023f` | 22 loads, once each, `storm` among them | | No answer was wrong. `outages` stalled in its default pool, when it stopped the only node of the second host, as `status` had warned. It passes on three hosts |
 | The same | `151023f` | An outside load through pauses, kills and restarts at 10,000 a second, and through faults of memory nodes at 20,000 | 973,198 and 880,203 operations | Both linearizable, with waits of up to 1.2 and 0.13 s. The second missed its p99 of 50 ms in 4 seconds of 30, with 13 nodes on three shared cores |
+| Blocking pops, channels, databases | `c238436` | `messages`, through 14 faults | 10,131 elements; 235,869 messages heard | None was lost or came twice. **Open: messages of `PUBLISH` and of scripts in one pipeline arrive out of order.** Either kind alone, with the scripts on one key, kept its order |
+| Dealt seats | `c238436` | `operators` | 9 steps, 78,145 requests | Held. A node that erases itself (C24) was not tried |
 | Files as people save them | `9a394df` | Passwords, secrets, certificates and keys, with other line ends, marks and spaces | 63 files | Each worked, but for the empty ones, whose errors say so |
 
 ### A read that went backwards through a gateway
