@@ -39,6 +39,9 @@ Its disk is what `accept-loss` takes back if a second is lost, so it is kept unt
 
 If no seats were dealt meanwhile, and undoing its departure moves one seat of a partition at most, it gets its own number and seats again. A new number would shift the ring, and far more would be copied.
 
+That shortcut had a hole, which the drill `returning-members` found in one seed of 71. Seats were dealt after the new disk had been formatted under its old number, so it fitted neither way in. Such a disk is now dismissed again.
+If it is another member's loss that comes between, the node waits for the next deal, or for an operator.
+
 ## Exposure
 
 A root says which members a partition uses, but not how much is on each. Owners know, and report it as a metric. `status` must work without them, so it reads the indices of up to 256 of the partitions that use an absent member.

@@ -49,6 +49,13 @@ impl Pool {
     }
 }
 
+async fn dismiss(disk: &Disk) -> Result<(), AdminError> {
+    hooks::probe("pool: a disk was dismissed");
+    let mut record = disk.link.greeting().dismissal();
+    record.resize(disk.record().len(), 0);
+    disk.cas(0, disk.record(), record.into()).await.map(drop)
+}
+
 impl Returner {
     pub fn has_old_disk(&self) -> bool {
         self.disk.identity() == self.entry.disk
@@ -56,10 +63,7 @@ impl Returner {
 
     /// Only once everything has two copies elsewhere. Until then `accept-loss` may need the disk.
     pub async fn dismiss(self) -> Result<(), AdminError> {
-        hooks::probe("pool: a disk was dismissed");
-        let mut record = self.disk.link.greeting().dismissal();
-        record.resize(self.disk.record().len(), 0);
-        self.disk.cas(0, self.disk.record(), record.into()).await.map(drop)
+        dismiss(&self.disk).await
     }
 
     /// It gets its own number and seats again, if that moves no two seats of a partition. Otherwise it is added like any other.
@@ -87,9 +91,18 @@ impl Returner {
         };
         let begun_as = disk.superblock().ok().map(|superblock| superblock.member);
         if !fits() && begun_as == Some(id) {
-            return Err(AdminError::Invalid(
-                "the members changed while it rejoined; empty its directory".into(),
-            ));
+            // After a turn, every decided change is known. Once seats have been dealt, no rival can admit the disk either.
+            decide(pool, None, async || Ok::<_, AdminError>(None)).await?;
+            let directory = pool.directory();
+            if directory[&id].disk == disk.identity() {
+                return Ok(id);
+            }
+            let can_start_again = History(&directory).deals() > lost.deals;
+            if can_start_again {
+                dismiss(&disk).await?;
+            }
+            let next = if can_start_again { "it starts again" } else { "if this lasts, empty its directory" };
+            return Err(AdminError::Invalid(format!("the members changed while it rejoined; {next}")));
         } else if !fits() || disk.size() < lost.size || begun_as.is_some_and(|other| other != id) {
             return add_disk(pool, disk, lost.domain, format_member).await;
         }
