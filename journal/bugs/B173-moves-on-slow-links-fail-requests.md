@@ -9,4 +9,5 @@
 - **Causes.** Moves read the log again while their keys waited; a partition could be left with no owner; and the control plane's reads and reserve lists took about half of each link.
   [The fix, step by step](../receivers-set-the-pace.md#what-each-step-did-for-b173).
 - **Wrong guess.** That fewer moves at once would be enough. With one to each receiver it still failed.
+- **With M6,** which keeps slots from coming back, two runs of five still had errors or long waits: 13 and 26, on a busy machine. They were not traced. So returning slots are probably not the whole cause.
 - **Script.** `tests/known-bugs/run BINARY B173`.
