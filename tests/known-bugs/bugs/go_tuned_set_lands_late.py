@@ -23,7 +23,7 @@ def case(lab, control):
     subprocess.run("ip link set lo up".split(), check=True)
     cluster = Cluster(lab)
     wrong, valid = [], 0
-    application = Steps(lab, text(cluster.compute[0].address), "tuned")
+    application = Steps(lab, text(cluster.entrance(cluster.compute[0].address)), "tuned")
     for key, seconds in enumerate([0.45, 0.5, 0.55] * 2):
         assert application("warm", key) == "ok 0"
         owner = cluster.owner(key)

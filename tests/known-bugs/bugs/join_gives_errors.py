@@ -25,7 +25,7 @@ def case(lab, control):
     pattern = "short" if "--short" in sys.argv else pattern
     cluster, seen = Cluster(lab, compute=2), Counter()
     time.sleep(2)
-    source, seed = (DRIVERS / "counters.mjs").read_text(), text(cluster.compute[0].address)
+    source, seed = (DRIVERS / "counters.mjs").read_text(), text(cluster.entrance(cluster.compute[0].address))
     applications = [
         node_program(lab, source, library, "default", seed, ",".join([pattern] * 16), str(n)) for n in range(2)
     ]

@@ -4,7 +4,7 @@ then 2 by another way. The proxy then delivers the first copy, and the hang-up 5
 Right: the key stays 2. --control: the hang-up comes with the copy.
 --between-nodes: the client is on an any-key port, whose busy link to the owner delays everything by 0.4 s, and it times
 out after 0.6 s. Another client writes the key meanwhile, so the copy goes back once, and is trusted on its second crossing.
-Its control has no other client on the key.
+Its control has no other client on the key. With --gateway too, the client uses only a gateway.
 """
 
 import contextlib
@@ -41,8 +41,8 @@ class SlowLink(Proxy):
         pieces.put(None)
 
 
-def write_twice(owner, key):
-    with Connection(owner.listen) as client:
+def write_twice(address, key):
+    with Connection(address) as client:
         expect(client.pipeline([("SET", key, 1), ("SET", key, 2)]), ["OK", "OK"], "the later writes")
 
 
@@ -53,7 +53,7 @@ def through_proxy(lab, control):
     with Connection(owner.listen) as proxy:
         expect(proxy.call("SET", "k", 0), "OK", "the first write")
         time.sleep(0.2)
-        write_twice(owner, "k")
+        write_twice(owner.listen, "k")
         proxy.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, control)
         proxy.send([("SET", "k", 1)])
         time.sleep(0 if control else 0.05)
@@ -70,16 +70,16 @@ def between_nodes(lab, control):
     front, owner = cluster.add(), cluster.add(listen, link.address)
     cluster.settle()
     key, other = cluster.keys_on(owner, 2)
-    with Crew() as crew, Connection(front.any_key) as busy:
+    with Crew() as crew, Connection(cluster.entrance(front.any_key)) as busy:
         crew.repeat(lambda: busy.call("SET", other, 1))
         link.delay = 0.4
         time.sleep(2)
-        with Connection(front.any_key, timeout=0.2 if control else 0.6) as first:
+        with Connection(cluster.entrance(front.any_key), timeout=0.2 if control else 0.6) as first:
             first.send([("SET", key, 1)])
             if not control:
                 cluster.ask(owner, "SET", key, 0)
             expect(first.read_some(1), [], "the reply to the first copy")
-        write_twice(owner, key)
+        write_twice(cluster.entrance(owner.listen), key)
         time.sleep(0.5)
         crew.stopped.set()
     with Connection(owner.listen) as client:

@@ -31,7 +31,7 @@ def case(lab, control):
 
     class Stalling(redis.Connection):
         def _connect(self):
-            self.port = (leaver if listens(leaver.any_key) else survivor).any_key[1]
+            self.port = cluster.entrance((leaver if listens(leaver.any_key) else survivor).any_key)[1]
             return super()._connect()
 
         def send_packed_command(self, command, check_health=True):
@@ -42,7 +42,7 @@ def case(lab, control):
                 command = command[1:]
             super().send_packed_command(command)
 
-    client = redis.Redis(*leaver.any_key)
+    client = redis.Redis(*cluster.entrance(leaver.any_key))
     client.connection_pool.connection_class = Stalling
     pipeline = client.pipeline(transaction=False)
     for _ in range(INCREMENTS):

@@ -33,7 +33,7 @@ def case(lab, control):
     cluster = Cluster(lab, compute=0)
     seed, leaver, _ = [cluster.add(free_address(LOOPBACK if control else "::1")) for _ in range(3)]
     cluster.settle()
-    application = node_program(lab, APPLICATION, *map(str, seed.address))
+    application = node_program(lab, APPLICATION, *map(str, cluster.entrance(seed.address)))
 
     def read():
         print(file=application.stdin, flush=True)

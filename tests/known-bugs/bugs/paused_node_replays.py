@@ -2,6 +2,7 @@
 another connection. The proxy passes the hang-up on only after the node has woken and that write is acknowledged.
 
 Right: the key keeps the newer value. --control: the client waits for its pipeline.
+--gateway: a gateway takes the place of the proxy, and so sees the hang-up.
 """
 
 import signal
@@ -19,7 +20,8 @@ KEYS = 2000
 def case(lab, control):
     cluster = Cluster(lab, compute=1)
     node, last = cluster.compute[0], f"driver:{KEYS - 1}"
-    with Connection(node.listen) as proxy, Connection(node.listen) as client:
+    address = cluster.entrance(node.listen)
+    with Connection(address) as proxy, Connection(address) as client:
         expect([proxy.call("PING"), client.call("PING")], ["PONG", "PONG"], "the greetings")
         node.freeze()
         threading.Timer(0.5, node.signal, [signal.SIGCONT]).start()
@@ -27,6 +29,9 @@ def case(lab, control):
         sender = threading.Thread(target=proxy.pipeline if control else proxy.send, args=[pipeline])
         sender.start()
         sender.join(None if control else 0.2)
+        if cluster.gateway:
+            sender.join()
+            proxy.socket.close()
         expect(client.call("SET", last, "new"), "OK", "the newer write")
         time.sleep(1)
         sender.join()

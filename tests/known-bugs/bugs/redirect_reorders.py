@@ -42,7 +42,7 @@ for await (const _ of createInterface({ input: process.stdin }))
 def case(lab, control):
     cluster = Cluster(lab, compute=1)
     library = next((flag for flag in sys.argv if flag in ("--node-redis", "--glide")), "--ioredis")
-    count = steps(node_program(lab, PROGRAM, library, *map(str, cluster.compute[0].address)))
+    count = steps(node_program(lab, PROGRAM, library, *map(str, cluster.entrance(cluster.compute[0].address))))
     count()
     for joins in range(1, 5):
         if not control:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import itertools
 import json
+import sys
 from typing import Any
 
 from harness.checks import wait_for
@@ -24,6 +25,7 @@ class Cluster:
         self.trust = ["--tls-ca", f"{lab.folder}/ca.pem"] if tls else []
         self.identity = ["--tls-cert", f"{lab.folder}/node.pem", "--tls-key", f"{lab.folder}/node.key"] if tls else []
         self.compute: list[Node] = []
+        self.gateway: Node | None = None
         self.memory: list[Node] = []
         for _ in range(memory):
             folder = lab.folder / f"disk-{next(lab.names)}"
@@ -66,6 +68,14 @@ class Cluster:
         node.start()
         self.compute.append(node)
         return node
+
+    def entrance(self, direct: Address) -> Address:
+        """Where the application connects: to `direct`, or with --gateway to a gateway."""
+        if "--gateway" in sys.argv and not self.gateway:
+            self.gateway = self.node(["gateway", "--cluster", text(direct), *self.trust], free_address())
+            self.gateway.start()
+            self.ask(self.gateway, "PING")
+        return self.gateway.listen if self.gateway else direct
 
     def live(self) -> list[Node]:
         return [node for node in self.compute if node.running() and not node.frozen]
