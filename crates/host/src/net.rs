@@ -21,8 +21,8 @@ pub(crate) struct Readiness {
     directions: [Direction; 2],
     on_readable: Option<Box<dyn Fn()>>,
     hung_up_at: Option<Instant>,
-    /// The turn in which the socket was made or accepted.
-    made_in: u64,
+    /// The last turn in which it was read.
+    read_in: u64,
     /// A turn that began before the peer hung up. For a listener, before any caller that is waiting connected.
     open_in: u64,
 }
@@ -33,9 +33,8 @@ const WRITE: usize = 1;
 impl Readiness {
     #[inline(always)]
     pub fn note(&mut self, event: Event, turn: u64, now: impl FnOnce() -> Instant) {
-        // A socket's first events may be of any age. Later ones are of what has happened since the last turn began.
-        let is_news = matches!(event, Event::HungUp(_)) || self.directions[READ].blocked;
-        if is_news && self.hung_up_at.is_none() && turn > self.made_in + 1 {
+        // A hang-up can wait behind unread bytes for any time. It is recent only if the last turn began with none.
+        if self.directions[READ].blocked && self.hung_up_at.is_none() && turn > self.read_in + 1 {
             self.open_in = turn - 1;
         }
         if matches!(event, Event::HungUp(_)) {
@@ -70,7 +69,7 @@ impl Socket {
             let mut sockets = core.sockets.borrow_mut();
             let length = sockets.len().max(id + 1);
             sockets.resize_with(length, Readiness::default);
-            sockets[id] = Readiness { made_in: core.turns.get(), ..Readiness::default() };
+            sockets[id] = Readiness::default();
             Socket { id, host: core.host.clone() }
         })
     }
@@ -94,7 +93,15 @@ impl Socket {
     /// Makes `call` unless the socket is known to block. `None` means that it would.
     #[inline(always)]
     fn attempt<T>(&self, direction: usize, call: impl FnOnce() -> io::Result<T>) -> io::Result<Option<T>> {
-        if self.readiness(|readiness| readiness.directions[direction].blocked) {
+        let is_blocked = runtime::with(|core| {
+            let readiness = &mut core.sockets.borrow_mut()[self.id];
+            let is_blocked = readiness.directions[direction].blocked;
+            if direction == READ && !is_blocked {
+                readiness.read_in = core.turns.get();
+            }
+            is_blocked
+        });
+        if is_blocked {
             return Ok(None);
         }
         match call() {
@@ -165,12 +172,11 @@ impl Stream {
         self.0.readiness(|readiness| readiness.hung_up_at)
     }
 
-    /// Whether the peer may have hung up before something that was done in `turn`. A no is certain, and rests on no clock.
+    /// Whether the peer may have hung up before something that was done in `turn`. It rests on no clock, and misses only
+    /// a hang-up that has yet to reach this socket.
     pub fn may_have_hung_up_by(&self, turn: u64) -> bool {
-        match self.0.readiness(|readiness| readiness.hung_up_at.map(|_| readiness.open_in)) {
-            Some(open_in) => open_in <= turn,
-            None => turn == crate::turn() && self.0.host.has_hung_up(self.0.id),
-        }
+        let (open_in, hung_up_at) = self.0.readiness(|readiness| (readiness.open_in, readiness.hung_up_at));
+        open_in <= turn && (hung_up_at.is_some() || self.0.host.has_hung_up(self.0.id))
     }
 
     /// See [`Host::acknowledge`].

@@ -31,7 +31,7 @@ def case(lab, control):
         sender.join(None if control else 0.2)
         if cluster.gateway:
             sender.join()
-            proxy.socket.close()
+            proxy.close()
         expect(client.call("SET", last, "new"), "OK", "the newer write")
         time.sleep(1)
         sender.join()

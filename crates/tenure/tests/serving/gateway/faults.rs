@@ -1,5 +1,6 @@
 //! A gateway's clients while nodes fail.
 
+use std::io::Write;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::thread;
@@ -9,7 +10,7 @@ use tenure_fleet::NodeId;
 use tenure_resp::Value;
 
 use super::start_gateway;
-use crate::support::{Cluster, SetOnDrop, Wire, bulk, error_code, eventually, ok};
+use crate::support::{Cluster, SetOnDrop, Wire, bulk, encode, error_code, eventually, ok};
 
 #[test]
 fn reads_and_writes_that_alternate_get_no_error_and_run_once_in_order_through_kills_and_freezes() {
@@ -61,4 +62,25 @@ fn a_refusal_comes_within_five_seconds_and_its_connection_is_served_after_the_ou
     cluster.fleet.restart(NodeId::Compute(0)).unwrap();
     eventually("the key is served", || wire.call("GET key") == Value::Null);
     assert_eq!(wire.pipeline(&["INCR key", "DBSIZE"]).unwrap(), [1, 1].map(Value::Integer));
+}
+
+#[test]
+fn a_long_pipeline_that_was_abandoned_at_once_does_not_land_behind_a_later_write() {
+    let mut cluster = Cluster::start(1, 1);
+    let mut gateway = start_gateway(&mut cluster, &[]);
+    let pipeline = encode(&Vec::from_iter((0..2000).map(|key| format!("SET {key} {}", "old".repeat(70)))));
+    let mut later = Wire::connect(gateway.address());
+    for _ in 0..5 {
+        let mut first = Wire::connect(gateway.address());
+        assert_eq!(first.call("SET 1999 first"), ok());
+        gateway.freeze().unwrap();
+        // The hang-up is behind more than the gateway's socket holds.
+        first.stream.write_all(&pipeline).unwrap();
+        drop(first);
+        later.stream.write_all(&encode(&["SET 1999 new"])).unwrap();
+        gateway.thaw().unwrap();
+        assert_eq!(later.receive().unwrap(), ok());
+        eventually("the first connection has gone", || later.counter("connected_clients") == 1);
+        assert_eq!(later.call("GETDEL 1999"), bulk("new"));
+    }
 }
