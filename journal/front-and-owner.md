@@ -41,12 +41,6 @@ Lines, with inline tests, at the split: `front` 8,897, `owner` 1,624, `orders` 1
 
 ## A gateway on this boundary
 
-`experiments/gateway-begun.patch` tries the boundary: the same front, with a backend that has no owner. It logs in with a client's password, and follows one node's routes, or another's after 0.3 s of silence.
-In one run of its script, on a busy machine, 1.5 million pipelined `INCR`s went through 24 kills, freezes and leaves of four nodes. None was wrong or got an error, and the longest wait was 0.91 s. Nothing else of it was tested.
+A first trial of 740 lines was the same front, with a backend that has no owner. In one run, 1.5 million pipelined `INCR`s went through 24 kills, freezes and leaves with no error. It became [the gateway](gateway.md).
 
-It is not shipped, because it is only an any-key port so far. It lacks:
-
-- A review of what a password may now send as raw orders. Keys must be in their order's partition, and messages and pages are limited; transactions' counts and the number of channels are not.
-- Metrics and `/ready`, a Unix socket, a map of one node for cluster clients, commands across slots, relays, and a place in the simulator.
-- Connections that outlive a refusal, and [no error for a read](repeating-forwarded-writes.md#a-read-that-is-ahead-of-the-write) that is ahead of a repeated write.
-- Routes as differences. It sends them whole, and asks for the time ten times a second.
+The courtesies to libraries are still there. Three of them know their library only by its greeting: blocking redis-rs, a renamed GLIDE and a nameless ioredis. The first has its default settings, so going by names alone would cost it errors.

@@ -23,8 +23,8 @@ If both answers are lost, a read that is sent again could see the write.
 | Send both, and keep the read's answer if the write turns out not to have run | Removes the error where the owner was frozen or dead beforehand, but not where it died in between |
 | **The read gets `UNKNOWN`, as before, and the write its true answer** | Built. A read is safe to repeat |
 
-A gateway that promises no error needs the first two together.
+A gateway [has the write carry the read](gateway.md#a-read-that-is-ahead-of-a-repeated-write).
 
 ## What is left
 
-A channel that stalls while its owner stays alive is given up after 4 s, which is too late to repeat anything. The simulator's drill met this when its stall also held back the reset.
+A channel that stalls while its owner stays alive is given up after 4 s, which is too late to repeat anything. The simulator's drill met this when its stall also held back the reset. A gateway gives one up after 1.2 s.

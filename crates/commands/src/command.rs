@@ -61,6 +61,7 @@ pub enum ServerCommand {
     Script,
     Select,
     SlowLog,
+    Latency,
     /// `TENURE.SNAPSHOT slot id cursor count`.
     Snapshot,
     /// `TENURE.FEED slot id position`.

@@ -350,6 +350,7 @@ pub(crate) const ROWS: &[Command] = &[
     server("server", "flushall", -1, Server::FlushAll, "Delete this node's share of the keys"),
     server("server", "flushdb", -1, Server::FlushAll, "Delete this node's share of the keys"),
     server("server", "info", -1, Server::Info, "Report this node's state and counters"),
+    server("server", "latency", -2, Server::Latency, "Show how long this node's requests took"),
     server("server", "slowlog", -2, Server::SlowLog, "List this node's latest slow requests"),
     server("server", "time", 1, Server::Time, "Read this node's clock"),
     server("server", "tenure.hot", 1, Server::Hot, "List this node's hottest keys and slots, and their relays"),

@@ -22,6 +22,11 @@ pub fn read(node: &Node) -> Vec<Reading> {
     let capacity = segments * u64::from(layout.segment_bytes) / u64::from(layout.copies);
     let rows = [
         ("Clients", Gauge, "gateway_connections", node.gateways.connections.get() as u64, "Open connections of gateways"),
+        ("Stats", Counter, "keyspace_hits", node.owner.lookups[1].get(), "Keys that reads found"),
+        ("Stats", Counter, "keyspace_misses", node.owner.lookups[0].get(), "Keys that reads did not find"),
+        ("Stats", Counter, "expired_keys", store.expired_keys, "Keys deleted at their deadlines"),
+        ("Memory", Gauge, "used_memory", store.live_bytes, "The same as live_bytes, for tools that know Redis"),
+        ("Memory", Gauge, "maxmemory", capacity / layout.partitions as u64 * store.partitions, "The share of pool_capacity_bytes of this node's partitions"),
         ("Pool", Counter, "pool_round_trips", frames, "Frames sent to memory nodes"),
         ("Pool", Counter, "pool_verbs", verbs, "Verbs in those frames"),
         ("Pool", Counter, "pool_bytes_in", bytes_in, "Bytes received from memory nodes"),

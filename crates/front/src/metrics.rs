@@ -139,6 +139,8 @@ pub(crate) fn read(front: &Front) -> Vec<Reading> {
         ("Clients", Counter, "login_timeouts", counters.login_timeouts.get(), "Connections closed because they did not log in"),
         ("Clients", Counter, "denied_commands", counters.denied_commands.get(), "NOPERM replies"),
         ("Stats", Counter, "total_commands_processed", counters.commands.get(), "Requests from clients"),
+        ("Stats", Counter, "total_net_input_bytes", counters.request_bytes.get(), "Bytes of clients' requests"),
+        ("Stats", Counter, "total_net_output_bytes", counters.reply_bytes.get(), "Bytes of their replies"),
         ("Stats", Counter, "busy_microseconds", time_busy().as_micros() as u64, "Time that the thread would have needed had it been saturated"),
         ("Stats", Counter, "redirects", counters.redirects.get(), "MOVED replies"),
         ("Stats", Counter, "refusals", counters.refusals.get(), "TRYAGAIN replies"),

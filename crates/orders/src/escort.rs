@@ -42,6 +42,12 @@ impl Escorted {
         self.read_with(key).map_or_else(|| self.write.needs_value(key), |(read, key)| read.needs_value(key))
     }
 
+    /// `reply`, as if each read's had been too long.
+    pub fn abridge(&self, mut reply: Bytes) -> Option<Vec<u8>> {
+        (!reply.starts_with(b"-")).then(|| Trailer::split_off(&mut reply, self.reads.len()))??;
+        Some([&reply[..], &vec![0; self.reads.len() * size_of::<u32>()]].concat())
+    }
+
     fn read_with(&self, key: usize) -> Option<(&Call, usize)> {
         let mut key = key.checked_sub(self.write.key_count())?;
         for read in &self.reads {
@@ -92,5 +98,27 @@ impl Trailer {
         let mut replies = lengths.map(take).collect::<Option<Vec<_>>>()?;
         replies.reverse();
         Some(replies)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tenure_resp::Request;
+
+    use super::*;
+
+    #[test]
+    fn an_abridged_reply_has_the_writes_own_and_an_empty_one_for_each_read() {
+        let call = |name| Call::new(Request::from_arguments(&[name, "key"])).unwrap();
+        let escorted = Escorted { write: Work::Call(call("INCR")), reads: vec![call("GET")] };
+        let mut trailer = Trailer { replies: "$1\r\n7\r\n".into(), ..Trailer::default() };
+        trailer.end_reply(true);
+        let whole = Bytes::from([&b":8\r\n"[..], &trailer.into_bytes()].concat());
+        for (mut reply, read) in
+            [(escorted.abridge(whole.clone()).unwrap().into(), ""), (whole, "$1\r\n7\r\n")]
+        {
+            assert_eq!(Trailer::split_off(&mut reply, 1).unwrap(), [read]);
+            assert_eq!(reply, ":8\r\n");
+        }
     }
 }

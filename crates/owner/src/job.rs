@@ -211,6 +211,11 @@ impl<N: Neighbour> Operation for Job<N> {
             owner.shut_out_of(source).add(order);
             return keys.undo();
         }
+        if progress.is_none() && !order.writes() && matches!(order.work, Work::Call(_) | Work::Question(_)) {
+            (0..order.work.key_count()).for_each(|key| {
+                owner.lookups[usize::from(keys.get(key).is_some())].update(|count| count + 1)
+            });
+        }
         let is_abandoned = match source {
             Source::Neighbour(ordered) => ordered.is_abandoned(),
             Source::Caller(remote) => !remote.caller.is_open(),
@@ -275,6 +280,11 @@ impl<N: Neighbour> Operation for Job<N> {
 
     fn reply(&self) -> Option<Cow<'_, [u8]>> {
         self.source.made().reply.as_deref().map(Cow::from)
+    }
+
+    fn abridged_reply(&self) -> Option<Vec<u8>> {
+        let Work::Escorted(escorted) = &self.source.order().work else { return None };
+        escorted.abridge(self.source.made().reply.clone()?)
     }
 
     fn replay(&mut self, receipt: Receipt) {

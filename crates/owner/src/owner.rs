@@ -41,6 +41,8 @@ pub trait Neighbour: 'static {
 pub struct Owner<N: Neighbour> {
     pub store: Store<Job<N>>,
     pub neighbour: N,
+    /// Of the keys that reads have named: how many were absent, and how many present.
+    pub lookups: [Cell<u64>; 2],
     pub(crate) layout: Layout,
     pub(crate) max_value_bytes: usize,
     pub(crate) scratch: Scratch,
@@ -70,6 +72,7 @@ impl<N: Neighbour> Owner<N> {
         let owner = Rc::new(Owner {
             max_value_bytes: store.limits().value_bytes,
             scratch: Scratch::default(),
+            lookups: Default::default(),
             boards: Boards::new(layout),
             fences: Fences::new(layout.partitions),
             recent_writes: RecentWrites::new(layout.partitions),

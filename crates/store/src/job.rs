@@ -336,6 +336,10 @@ impl<O: Operation> Operation for Work<O> {
         if let Some(operation) = self.client() { operation.reply() } else { None }
     }
 
+    fn abridged_reply(&self) -> Option<Vec<u8>> {
+        self.client()?.abridged_reply()
+    }
+
     fn replay(&mut self, receipt: Receipt) {
         if let Some(operation) = self.client_mut() {
             operation.replay(receipt);

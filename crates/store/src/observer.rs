@@ -6,6 +6,7 @@ use tenure_pool::PartitionId;
 
 use crate::batch::Batch;
 use crate::ownership::Ownership;
+use crate::stats::count;
 use crate::{Operation, Store};
 
 pub trait Observer {
@@ -29,6 +30,7 @@ impl<O: Operation> Store<O> {
 impl<O: Operation> Ownership<O> {
     #[inline]
     pub fn tell_observer(&self, committed: &Batch<O>) {
+        count(&self.shared.counters.expired_keys, committed.expired.len());
         let Some(observer) = &*self.observer.borrow() else { return };
         for write in committed.writes.iter().filter(|write| !write.hash.is_hidden) {
             observer.note_saved(&write.key, committed.expired.contains(&write.hash.full));

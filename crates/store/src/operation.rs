@@ -68,6 +68,10 @@ pub trait Operation: 'static {
     fn reply(&self) -> Option<Cow<'_, [u8]>> {
         unreachable!("only a write that has a sender is asked")
     }
+    /// What must be kept of a reply that is too long for its receipt, if less than the whole will do.
+    fn abridged_reply(&self) -> Option<Vec<u8>> {
+        None
+    }
     /// Stands for a call of `execute`.
     fn replay(&mut self, _receipt: Receipt) {
         unreachable!("only a write that has a sender has a receipt")

@@ -16,6 +16,7 @@ pub(crate) struct Counters {
     pub read_verbs: Cell<u64>,
     pub receipts_replayed: Cell<u64>,
     pub receipts_forgotten: Cell<u64>,
+    pub expired_keys: Cell<u64>,
 }
 
 #[inline]
@@ -37,6 +38,7 @@ pub struct Stats {
     pub receipts_replayed: u64,
     /// Those that could not be told it.
     pub receipts_forgotten: u64,
+    pub expired_keys: u64,
     /// Records, survivors and checkpoints.
     pub bytes_written: u64,
     pub survivor_bytes: u64,
@@ -103,6 +105,7 @@ impl<O: Operation> Store<O> {
             cache_misses: counters.misses.get(),
             read_verbs: counters.read_verbs.get(),
             receipts_replayed: counters.receipts_replayed.get(),
+            expired_keys: counters.expired_keys.get(),
             receipts_forgotten: counters.receipts_forgotten.get(),
             bytes_written: written.bytes_written.get(),
             survivor_bytes: written.survivor_bytes.get(),

@@ -9,7 +9,7 @@ use tenure_resp::{ParseError, Request};
 use super::common::{OK, Replied, encode, is, reject};
 use super::{
     access, blocking, clients, cluster, cluster_scan, databases, functions, greeting, keyed, keyspace,
-    listing, pages, pipelines, scripts, server, session, spanning, subscribing, transaction, watch,
+    latency, listing, pages, pipelines, scripts, server, session, spanning, subscribing, transaction, watch,
 };
 use crate::client::{Connection, Role};
 use crate::latency::Timing;
@@ -33,6 +33,7 @@ pub fn run_parked(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
 /// Sees that the request gets exactly one reply. All that leads to its operation is inlined, so that it is moved only once.
 #[inline(always)]
 pub fn dispatch(front: &Rc<Front>, connection: &Rc<Connection>, request: Request) {
+    front.counters.request_bytes.add_bytes(request.frame().len());
     // A web page can make a browser post to this port, with commands in the body.
     if request.argument(0).eq_ignore_ascii_case(b"host:") {
         return front.clients.end(connection);
@@ -155,6 +156,7 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
         Command => encode(front, connection, |reply| describe_commands(request, reply)),
         Config => return defer(front, connection, call, server::config),
         Info => return defer(front, connection, call, server::info),
+        Latency => latency::answer(front, connection, request),
         SlowLog => server::slow_log(front, connection, request),
         Hot => return defer(front, connection, call, server::hot),
         DbSize => return defer(front, connection, call, keyspace::count),

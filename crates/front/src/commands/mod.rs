@@ -12,6 +12,7 @@ mod functions;
 mod greeting;
 mod keyed;
 mod keyspace;
+mod latency;
 mod listing;
 mod pages;
 mod pipelines;

@@ -145,6 +145,9 @@ pub async fn info(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
     ];
     let readings = metrics::read(front);
     fields.extend(readings.iter().map(|reading| (reading.section, reading.name, reading.value.to_string())));
+    if let Some(keys) = readings.iter().find(|reading| reading.name == "checkpointed_keys") {
+        fields.push(("Keyspace", "db0", format!("keys={},expires=0,avg_ttl=0", keys.value)));
+    }
     let hottest = front.heat.hottest(HOTTEST_SHOWN);
     if let Some((slot, rate)) = hottest.slots.first() {
         fields.push(("Hotkeys", "hottest_slot", format!("slot={slot},requests_per_second={rate}")));

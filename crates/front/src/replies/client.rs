@@ -39,6 +39,7 @@ fn give(front: &Front, connection: &Rc<Connection>, ticket: Ticket, reply: Encod
     if connection.is_closed() {
         return;
     }
+    front.counters.reply_bytes.add_bytes(reply.len());
     let charged = connection.charged.get() + reply.len();
     if connection.output.borrow_mut().fill(ticket, reply) {
         front.clients.want_write(connection);

@@ -90,6 +90,9 @@ fn buy_time(connection: &Connection) -> bool {
 
 fn end(front: &Front, connection: &Rc<Connection>, is_quiet: bool) {
     hooks::probe("front: retired a connection");
+    let (refused_slots, is_leaving) =
+        (connection.refusals.borrow().past_slots().count(), front.leaving.get());
+    tracing::debug!(client = %connection.address, refused_slots, is_leaving, is_quiet, "retiring a connection");
     if is_quiet && connection.output.borrow().bytes() <= FEW_BYTES {
         connection.input.borrow_mut().drop_all();
         front.clients.end(connection);

@@ -11,6 +11,11 @@ impl Counter {
         self.0.set(self.0.get() + 1);
     }
 
+    #[inline]
+    pub fn add_bytes(&self, bytes: usize) {
+        self.0.set(self.0.get() + bytes as u64);
+    }
+
     pub fn get(&self) -> u64 {
         self.0.get()
     }
@@ -27,6 +32,8 @@ pub struct Counters {
     pub login_timeouts: Counter,
     pub denied_commands: Counter,
     pub commands: Counter,
+    pub request_bytes: Counter,
+    pub reply_bytes: Counter,
     pub cluster_requests: Counter,
     pub redirects: Counter,
     pub refusals: Counter,

@@ -164,11 +164,15 @@ impl<O: Operation> Ownership<O> {
             bytes > SHORT_REPLY_BYTES
                 && (!ledger.can_spare(bytes) || !job.puts && self.shared.site.is_tight())
         };
+        let abridge = || {
+            let reply = job.work.abridged_reply().filter(|reply| !is_too_long(reply.len()));
+            reply.map_or(Receipt::Forgotten, |reply| Receipt::Reply(reply.into()))
+        };
         let receipt = match &job.refusal {
             Some(refusal) => Receipt::Refusal(refusal.to_string()),
-            None if is_too_long(job.work.reply_bytes()) => Receipt::Forgotten,
+            None if is_too_long(job.work.reply_bytes()) => abridge(),
             None => match job.work.reply() {
-                Some(reply) if is_too_long(reply.len()) => Receipt::Forgotten,
+                Some(reply) if is_too_long(reply.len()) => abridge(),
                 Some(reply) => Receipt::Reply(Bytes::copy_from_slice(&reply)),
                 None => return dependency,
             },

@@ -3,6 +3,7 @@
 mod access;
 mod costly;
 mod cut_off;
+mod exporters;
 mod fleet_health;
 mod forwarding;
 mod gateway;

@@ -1,0 +1,70 @@
+# The gateway
+
+## The problem
+
+With their defaults, five of six libraries wait without limit on a frozen node, and most resend writes that may have applied. Guessing at libraries from the node had reached its end.
+A process beside the application sees its client's hang-up at once, and can resend with [receipts](receipts.md). It is [the same front](front-and-owner.md), with a backend that has no owner.
+Options without figures were weighed on paper.
+
+## How it logs in
+
+| Option | |
+|---|---|
+| The nodes' challenge, keyed by a client's password, as in the first trial | The password never travels. But a file of users holds hashes, and a hash that serves as the key is as good as the password |
+| **`AUTH`, as any client** | Built. The connection has a login before it becomes a channel, so delays, limits and rotation are the clients' |
+
+Reading the owner's end for what a password could now do found five holes: news of a node's death, keys in another partition, transactions with no count of steps,
+answers without a reply that no backlog counted, and an order that took its room and never came. A frozen gateway would have done the last by accident. See S24.
+
+## Abandoned writes, with no clock
+
+| Option | |
+|---|---|
+| Refuse every write of a connection that has hung up | Exact, but `nc -N` could never write |
+| Ask the kernel before each burst of writes | The same, and a system call |
+| **Refuse only if another connection has written the slot since this one was known to be open** | Built (S23). The runtime's turns give the order, and the kernel is asked only on such a conflict |
+
+The first version took a hang-up to be no older than the turn before its event. But over TCP it waits behind unread bytes, so it is now dated from when the socket was last empty.
+We found that while chasing three failures of B3's script, whose real cause was that our variant never closed its socket. Only a test of the host shows the difference; the one with a real gateway passes either way.
+
+## A read that is ahead of a repeated write
+
+[The earlier plan](repeating-forwarded-writes.md#a-read-that-is-ahead-of-the-write) was to hold the write. By arithmetic that fails on a hot key: each write waits for reads that wait for the last write's sync, so a connection gets some 500 a second.
+Receipts for reads would store nine replies for each write, and need the hold too. Instead the write carries the reads (S25). Nothing waits, and equal reads count once. They run twice, and their replies are written once.
+At first a receipt with no room for them lost the write's own reply too. It is now abridged.
+
+## Refusals
+
+A node never serves a slot on a connection that has refused it, and so must close that. An error that no library retries would keep order with no close, but every tool knows `TRYAGAIN` as the hint.
+So a gateway's refusal covers what had arrived when it was sent. A command that is resent has no order with one sent later.
+
+## Routes
+
+A node pushes differences: under 400 bytes when one of 96 is replaced. The first trial asked ten times a second whether its node lived. Now it asks once, or at once while requests wait.
+A freeze then cost 0.71 s, and 0.5 s of a lane's wait is for the old owner's answers. A gateway can resend anything, so it now waits 150 ms for those.
+
+## Measured
+
+`scripts/measure-gateway.sh`, three runs, eight nodes, values of 1,000 bytes. twemproxy 0.5.0 had Redis servers that save nothing. **The 32-core virtual machine's host withheld 31 to 645 core-seconds in each run**, so only the order of the two means much.
+Neither Debian nor conda-forge has Envoy, so it was not timed.
+
+| Thousands a second | Gateway | twemproxy |
+|---|---|---|
+| `GET`, multiplexed | 285, 195, 319 | 112, 186, 131 |
+| `GET`, pooled | 40, 59, 57 | 27, 36, 33 |
+| `SET`, multiplexed | 68, 114, 120 | 199, 199, 114 |
+| `SET`, pooled | 17, 22, 40 | 37, 44, 34 |
+| Median of a lone `GET`, ms | 0.12, 0.14, 0.14 | 0.27, 0.29, 0.28 |
+| The same, direct | 0.20, 0.14, 0.13 | 0.14, 0.14, 0.14 |
+
+So the aim of 400,000 is not shown, and durable `SET`s are behind. On a busy machine with two nodes it carried 360,000 `GET`s at 1.85 µs each, of which 0.8 were the kernel's. Forwarding was not tuned further.
+
+On that starved machine an evening at a million a second through six gateways collapsed three times of three, with no refusal, and 0, 80 and 105 writes of unknown outcome. No direct run was made beside it.
+One run of pauses, kills and restarts there had about 3,100 errors, `UNKNOWN` among them, which were not traced. On four cores the same events, at 5,000 and 30,000 a second, were linearizable, and the second had errors only while the gateway itself was restarted.
+
+| One run each, on four busy cores | |
+|---|---|
+| An idle gateway beside 96 nodes | 0.10% of a core, 15 MiB |
+| An idle node: alone, with 2,000 emulated channels, and with 200 followers too | 0.85%, 1.3% and 2.3%; 25, 41 and 43 MiB |
+| Six freezes in an idle fleet of three, without and with those channels | 0.24 to 0.77 s, and 0.32 to 0.73 s |
+| The scripts of B3, B22, B23, B56, B57, B75, B76 and B161, with `--gateway` | None showed its bug. In B3's the gateway takes the proxy's place, and B75's is the form with a slow link |
