@@ -33,6 +33,9 @@ We found that while chasing three failures of B3's script, whose real cause was 
 Receipts for reads would store nine replies for each write, and need the hold too. Instead the write carries the reads (S25). Nothing waits, and equal reads count once. They run twice, and their replies are written once.
 At first a receipt with no room for them lost the write's own reply too. It is now abridged.
 
+The first version gave a wrong answer, which an outside check found twice in 45 s of kills. In `GET z; MGET z x; INCR x` the write carried only the `MGET`. The `GET` ran again on the heir, and saw a later `z` than the read behind it.
+A write now also carries whatever shares a key with a read that it carries.
+
 ## Refusals
 
 A node never serves a slot on a connection that has refused it, and so must close that. An error that no library retries would keep order with no close, but every tool knows `TRYAGAIN` as the hint.
@@ -64,6 +67,8 @@ One run of pauses, kills and restarts there had about 3,100 errors, `UNKNOWN` am
 
 | One run each, on four busy cores | |
 |---|---|
+| `check_gateway.py`: six libraries, plain and cluster, through 204 events | No error in 81,396 rounds. The longest wait was 0.49 s, at a freeze |
+| The evening at 30,000 a second, through one gateway | No refusal, error or unknown outcome. It missed the limits of latency |
 | An idle gateway beside 96 nodes | 0.10% of a core, 15 MiB |
 | An idle node: alone, with 2,000 emulated channels, and with 200 followers too | 0.85%, 1.3% and 2.3%; 25, 41 and 43 MiB |
 | Six freezes in an idle fleet of three, without and with those channels | 0.24 to 0.77 s, and 0.32 to 0.73 s |

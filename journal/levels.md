@@ -57,6 +57,10 @@ Then the level was raised, and one node of each kind restarted.
 | The same build, one run | 0.95 million | 0 | 0 | 2 | 569 ms |
 
 Each lost connection left writes of unknown outcome, 132 at most in a run, which the generator sent again. They do not come from the level. Restarting only compute nodes, each at its old address, lost 2 and 4 with `9493c1a` and none in two runs with this build.
-Restarting only memory nodes lost none. The cause was not found.
+Restarting only memory nodes lost none.
+
+The cause is slots that come back. A survivor redirects a slot to the restarted node, and gets it again when that node next leaves. A connection never serves a slot that it has refused, so it is retired, and one that is never quiet is cut after 0.4 s.
+With two nodes, where every slot must come back, four restarts lost 6 connections. Each close in mid-burst was logged by a node that was not leaving, for a connection with 5 to 14 refused slots.
+The planner now avoids such returns (M6). With four nodes restarted twice each, that lost none in two runs, against 2 in one run before it. Through a gateway, neither fleet lost any.
 
 CI has no second build. Its later release is a debug build that is told to pretend, which differs only in the levels that it writes and reads. No record kind depends on the level yet, so `Partition::level` has no caller.
