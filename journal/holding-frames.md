@@ -50,3 +50,28 @@ of 24 members it sent 0.65 and 0.63. Eight clients that await replies lost 2.7% 
 
 **We expected sleeping to be free once frames were held.** From 400,000 a second it doubled the latency, and saved two or three cores. So a thread sleeps only while it works less than half of the time.
 A memory node cannot tell held frames from a lone client's by their gaps, so each verb says which it is.
+
+## As chosen
+
+Gaps of 250 and 125 µs, on the same fleet, with one build and each change switched off in turn. Of twelve runs, the first four are left out: the host withheld a fifth or more of the CPU time.
+Two of those collapsed at 400,000 a second, one with holding and one without. The first figure in the third column is of a run that still lost a little. One run with later hedging differed in nothing.
+
+| | Holding and [overlap](overlapping-appends.md) | Holding alone | Overlap alone | Neither |
+|---|---|---|---|---|
+| Packets, pooled at 300,000 | 3.3; 3.4 | 3.3; 3.3 | 4.6; 5.3 | 5.4 |
+| Frames a request there | 0.21; 0.23 | 0.22; 0.22 | 0.59; 0.76 | 0.77 |
+| Bare ACKs a request there | 0.12; 0.13 | 0.12; 0.12 | 0.08; 0.09 | 0.08 |
+| Cores at 100,000 | 9.9; 9.4 | 9.5; 9.3 | 14.2; 15.0 | 15.1 |
+| `GET` p50 there, ms | 0.56; 0.54 | 0.54; 0.53 | 0.33; 0.15 | 0.14 |
+| `GET` p99 at 400,000 | 2.6; 2.6 | 2.8; 3.3 | 10; 1.8 | 2.2 |
+| `SET` p50 there | 1.2; 1.2 | 1.3; 1.3 | 2.2; 1.0 | 1.2 |
+| `SET` p99 there | 3.7; 3.8 | 3.9; 4.6 | 12; 2.8 | 3.3 |
+| 48 clients that await replies, thousand a second | 115; 136 | 126; 134 | 114; 154 | 146 |
+| Saturated, pooled | 523; 555 | 493; 517 | 428; 569 | 567 |
+| Only `SET`s, of uniform keys | 175; 201 | 191; 213 | 98; 231 | 231 |
+
+**On one machine, holding buys packets and idle cores with latency, and no throughput.** Against the quietest runs it may cost up to a tenth, which so few runs cannot settle. Whether it pays where packets
+are the limit has not been measured on separate machines. Nor has the evening been run with and without it.
+
+- **3.2 packets is just missed.** Longer gaps reach it, as the earlier table shows, and add to every write's latency. That aim and a `SET` in 0.9 ms pull against each other at the same rate.
+- **Seven cores is missed.** Memory nodes still use 3.3, and each worker half a core. Longer gaps, or not waking for clients, saved under one more. We suspect the cost of waking a virtual CPU, and did not profile it.

@@ -28,3 +28,10 @@ The model has 43,241 states for five batches, three at a time, and finds each of
 Its first version missed followers that were wrongly refused: the owner woke only after its link had healed, and its batches were then simply saved.
 
 Appends already have a connection apart from the cleaner's and checkpoints' writes, so none queues behind those on a link. They meet only at [the disk](writing-once.md).
+
+## What it gained alone
+
+Two runs each, with frames held; [the whole table](holding-frames.md#as-chosen) has the rest. Pooled at 300,000 a second, `SET` p50 went from 1.5 and 1.5 ms to 1.3 and 1.2. Multiplexed at 400,000, it went from 1.3 to 1.2,
+and p99 from 3.9 and 4.6 to 3.7 and 3.8. Without holding, the better run had a p50 of 1.0. So 0.9 is missed: even at 100,000 a second and with no holding, a `SET` took 0.85.
+
+**Pure writes gained nothing,** and stay near 200,000 a second against the aim of 550,000. A saturated worker does not overlap, and its limit lies elsewhere.
