@@ -2,6 +2,7 @@
 
 use tenure_resp::{Reply, Request};
 
+use crate::ServerCommand::{Publish, Subscribe, Unsubscribe};
 use crate::command::Action;
 use crate::key_positions::Keys;
 use crate::lookup::{find_subcommand, subcommands};
@@ -65,6 +66,8 @@ fn write_info(command: &Command, reply: &mut Reply<'_>) {
         _ if command.keys == Keys::Script => {
             (command.name.ends_with("_ro").then_some("readonly"), Some("@scripting"))
         }
+        // Cluster clients route such a command by its channel.
+        Action::Server(Publish | Subscribe | Unsubscribe) => (Some("pubsub"), Some("@pubsub")),
         Action::Server(_) | Action::Container => (None, None),
     };
     let (first_last_step, has_others) = command.keys.fixed();
