@@ -1,6 +1,7 @@
 //! What clients see of compute nodes, on real processes.
 
 mod access;
+mod applications;
 mod costly;
 mod cut_off;
 mod exporters;

@@ -9,6 +9,7 @@ mod forwarding;
 mod gateway;
 mod hidden;
 mod levels;
+mod listening;
 mod losses;
 mod members;
 mod merges;
@@ -17,6 +18,7 @@ mod overlaps;
 mod owners;
 mod pages;
 mod puppet;
+mod reaching;
 mod repeats;
 mod reserves;
 mod room;
@@ -163,6 +165,12 @@ pub enum Drill {
     GivenUpWrites,
     /// A drill: the answers to forwarded writes are lost
     LostAnswers,
+    /// A drill: scripts contend for keys that they do not declare
+    UndeclaredKeys,
+    /// A drill: clients are blocked while their key's owner leaves or fails
+    BlockedClients,
+    /// A drill: a client has subscribed while its channel's owner leaves or fails
+    Subscribers,
     /// A drill: a gateway's client times out and resends, and then the answers to its reads and writes are lost
     BehindAGateway,
     /// A drill: values with pages are changed, read, moved and replaced, while owners change
@@ -201,6 +209,7 @@ impl Drill {
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
             NewerSeats => None,
+            UndeclaredKeys | BlockedClients | Subscribers => None,
             ScatteredShrinking | ExpiredField | Feed => None,
             Overlaps => Some(2),
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove => Some(2),
@@ -336,6 +345,9 @@ impl Drill {
             Drill::GivenUpWrites => forwarding::give_up_and_write_again(cluster).await,
             Drill::BehindAGateway => gateway::keep_order(cluster).await,
             Drill::LostAnswers => forwarding::count_through_lost_answers(cluster).await,
+            Drill::UndeclaredKeys => reaching::transfer_between_undeclared_keys(cluster).await,
+            Drill::BlockedClients => listening::pop_through_faults(cluster).await,
+            Drill::Subscribers => listening::listen_through_faults(cluster).await,
             Drill::Merges => merges::merge_through_crashes(cluster).await,
             Drill::Pages => pages::keep_pages_with_their_heads(cluster).await,
             Drill::CutFrees => cluster.cast(&Cues::default(), stranding::lose_every_write).await,

@@ -1,0 +1,161 @@
+//! Drills of S34 to S36. Clients wait and listen at one node, while the pool's only partition goes from owner to owner.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{try_join, try_join_all, try_join3};
+use tenure_host::sleep;
+use tenure_resp::Value;
+
+use crate::scenario::cluster::{Cluster, ComputeNode};
+use crate::workload::{Client, Habits};
+use crate::world::Death;
+
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// The first node to start has the partition.
+struct Stage {
+    cluster: Rc<Cluster>,
+    owner: Rc<ComputeNode>,
+    front: Rc<ComputeNode>,
+}
+
+impl Stage {
+    async fn start(cluster: &Rc<Cluster>) -> Stage {
+        let start = || {
+            cluster.start_compute_node(None);
+            cluster.compute_nodes().pop().expect("it has just started")
+        };
+        let owner = start();
+        let mut stage = Stage { cluster: cluster.clone(), front: owner.clone(), owner };
+        stage.await_service().await;
+        stage.front = start();
+        stage.await_service().await;
+        // A leaver that knows of no other node releases its partitions, which is no handover.
+        sleep(Duration::from_secs(1)).await;
+        stage
+    }
+
+    async fn await_service(&self) {
+        while self.say(&mut self.client(), "DEL key").await != Some(Value::Integer(0)) {
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    fn client(&self) -> Client {
+        Client::new(self.cluster.workload.clone(), Habits { patience: PATIENCE, ..Habits::default() })
+    }
+
+    /// Returns the next thing that the client hears.
+    async fn say(&self, client: &mut Client, command: &str) -> Option<Value> {
+        let address = format!("{}{}", self.front.process.machine.ip(), Client::ANY_KEY_PORT);
+        client.exchange(&address, vec![command.split(' ').map(Vec::from).collect()]).await.pop()
+    }
+
+    /// Returns once the owner has gone, or has lost its connections several times.
+    async fn disturb(&self, is_planned: bool) {
+        let (world, owner) = (&self.cluster.world, &self.owner.process);
+        for _ in (0..4).filter(|_| !is_planned) {
+            sleep(world.dice.millis(0..=100)).await;
+            world.network.stall_connections(
+                world,
+                owner.machine,
+                self.front.process.machine,
+                world.dice.millis(0..=100),
+            );
+            sleep(world.dice.millis(0..=50)).await;
+            world.network.reset_connections(world, owner.machine, 1, Duration::ZERO);
+        }
+        if is_planned {
+            self.owner.leave(world)
+        } else {
+            owner.kill(world, Death::Kill)
+        }
+        sleep(Duration::from_millis(if is_planned { 500 } else { 2000 })).await;
+    }
+}
+
+fn number_in(reply: &Value) -> Option<u64> {
+    reply.as_array()?.last()?.as_text()?.parse().ok()
+}
+
+/// Each round has as many elements as waiters, so one that is not woken is never served.
+pub async fn pop_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let (stage, dice, is_over) = (Stage::start(cluster).await, &cluster.world.dice, Cell::new(false));
+    let pop = async |_| {
+        let reply = stage.say(&mut stage.client(), "BLPOP jobs 0").await;
+        reply.as_ref().and_then(number_in).ok_or(format!("a waiter got {reply:?}"))
+    };
+    let rounds = async {
+        for first in (0..).step_by(3).take_while(|_| !is_over.get()) {
+            let push = async {
+                sleep(dice.millis(0..=60)).await;
+                match stage
+                    .say(&mut stage.client(), &format!("RPUSH jobs {first} {} {}", first + 1, first + 2))
+                    .await
+                {
+                    Some(Value::Integer(3)) => Ok(()),
+                    reply => Err(format!("a push got {reply:?}")),
+                }
+            };
+            let (mut taken, ()) = try_join(try_join_all((0..3).map(pop)), push).await?;
+            taken.sort_unstable();
+            if taken != [first, first + 1, first + 2] {
+                return Err(format!("of three elements from {first}, waiters got {taken:?}"));
+            }
+        }
+        Ok(())
+    };
+    let faults = async {
+        stage.disturb(dice.one_in(3)).await;
+        is_over.set(true);
+        Ok(())
+    };
+    try_join(rounds, faults).await.map(drop)
+}
+
+/// A connection must get consecutive messages up to the last, unless it is closed. A planned move must not close it.
+pub async fn listen_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let (stage, dice) = (Stage::start(cluster).await, &cluster.world.dice);
+    let (is_planned, is_over, published) = (dice.one_in(2), Cell::new(false), Cell::new(0));
+    let subscribe = async || {
+        let mut client = stage.client();
+        stage.say(&mut client, dice.pick(&["SUBSCRIBE news", "PSUBSCRIBE n*"])).await;
+        (client, published.get() + 1)
+    };
+    let (mut client, mut latest_first) = subscribe().await;
+    let listen = async {
+        let mut next = None;
+        while !is_over.get() {
+            match stage.say(&mut client, "PING").await.map(|heard| number_in(&heard)) {
+                None if is_planned => return Err("a planned move disconnected a subscriber".to_owned()),
+                None => ((client, latest_first), next) = (subscribe().await, None),
+                Some(None) => sleep(Duration::from_micros(500)).await,
+                Some(Some(number)) if next.map_or(number <= latest_first, |next| number == next) => {
+                    next = Some(number + 1)
+                }
+                Some(Some(number)) => {
+                    return Err(format!("a subscriber got {number}, and expected {next:?}"));
+                }
+            }
+        }
+        Ok(())
+    };
+    let publish = async {
+        let mut client = stage.client();
+        while !is_over.get() {
+            let reply = stage.say(&mut client, &format!("PUBLISH news {}", published.get())).await;
+            reply.as_ref().and_then(Value::as_integer).ok_or(format!("a publisher got {reply:?}"))?;
+            published.update(|count| count + 1);
+            sleep(dice.millis(0..=if is_planned { 0 } else { 4 })).await;
+        }
+        Ok(())
+    };
+    let faults = async {
+        stage.disturb(is_planned).await;
+        is_over.set(true);
+        Ok(())
+    };
+    try_join3(listen, publish, faults).await.map(drop)
+}

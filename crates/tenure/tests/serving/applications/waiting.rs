@@ -1,0 +1,97 @@
+use std::collections::BTreeSet;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tenure_fleet::NodeId;
+use tenure_resp::Value;
+
+use super::{owner_of, send, with_gateway, words};
+use crate::support::{Cluster, Wire, bulk, eventually, moved_to};
+
+fn block(address: std::net::SocketAddr, command: &str) -> Wire {
+    let (mut observer, mut wire) = (Wire::connect(address), Wire::connect(address));
+    let before = observer.counter("blocked_clients");
+    send(&mut wire, command);
+    eventually("the client is blocked", || observer.counter("blocked_clients") > before);
+    wire
+}
+
+#[test]
+fn one_push_of_many_elements_serves_as_many_waiters_and_none_that_has_hung_up() {
+    let (_cluster, gateway) = with_gateway(2);
+    let mut wire = Wire::connect(gateway.address());
+    drop(block(gateway.address(), "BLPOP jobs 0"));
+    eventually("the hang-up is noticed", || wire.counter("blocked_clients") == 0);
+    let mut waiters = Vec::from_iter((0..40).map(|_| block(gateway.address(), "BLPOP jobs 0")));
+    wire.call(&format!("RPUSH jobs {}", Vec::from_iter((0..41).map(|job| job.to_string())).join(" ")));
+    let taken = BTreeSet::from_iter(waiters.iter_mut().map(|waiter| waiter.receive().unwrap()));
+    assert_eq!(taken, BTreeSet::from_iter((0..40).map(|job| words(&format!("jobs {job}")))));
+
+    let began = Instant::now();
+    let replies = wire.pipeline(&["BLPOP jobs 0", "BLPOP jobs 0.3", "RPUSH jobs late"]).unwrap();
+    assert_eq!(replies, [words("jobs 40"), Value::Null, Value::Integer(1)]);
+    assert!(began.elapsed() >= Duration::from_millis(300));
+}
+
+#[test]
+fn no_element_is_lost_or_taken_twice_while_its_owners_are_killed_and_frozen() {
+    let (mut cluster, gateway) = with_gateway(3);
+    let (address, mut pushed) = (gateway.address(), 0);
+    let work = || {
+        let (mut wire, mut taken) = (Wire::connect(address), Vec::new());
+        loop {
+            let reply = wire.call("BRPOP jobs 0");
+            match reply.as_array().unwrap_or_else(|| panic!("{reply:?}"))[1].as_text().unwrap() {
+                "stop" => return taken,
+                job => taken.push(job.parse::<usize>().unwrap()),
+            }
+        }
+    };
+    let mut taken = thread::scope(|scope| {
+        let (workers, mut wire) = (Vec::from_iter((0..8).map(|_| scope.spawn(work))), Wire::connect(address));
+        for is_kill in [true, false, true] {
+            let owner = owner_of(&mut cluster, "jobs");
+            for round in 0..3 {
+                // Long elements, whose receipts are kept only while there is room.
+                wire.pipeline(&Vec::from_iter(
+                    (pushed..pushed + 200).map(|job| format!("LPUSH jobs {job:0500}")),
+                ))
+                .unwrap();
+                pushed += 200;
+                if round == 1 {
+                    if is_kill { cluster.fleet.kill(owner) } else { cluster.fleet.freeze(owner) }.unwrap();
+                }
+                eventually("the queue is empty", || wire.call("LLEN jobs") == Value::Integer(0));
+            }
+            if is_kill { cluster.fleet.restart(owner) } else { cluster.fleet.thaw(owner) }.unwrap();
+            cluster.wait_until_all_have_slots();
+        }
+        wire.pipeline(&["LPUSH jobs stop"; 8]).unwrap();
+        Vec::from_iter(workers.into_iter().flat_map(|worker| worker.join().unwrap()))
+    });
+    taken.sort_unstable();
+    assert_eq!(taken, Vec::from_iter(0..pushed));
+}
+
+#[test]
+fn a_node_that_leaves_sends_its_blocked_cluster_clients_on() {
+    let mut cluster = Cluster::start(1, 1);
+    let mut waiter = block(cluster.address(0), "BZPOPMIN jobs 0");
+    cluster.fleet.add_compute().unwrap();
+    cluster.wait_until_all_have_slots();
+    cluster.fleet.terminate(NodeId::Compute(0)).unwrap();
+    assert_eq!(moved_to(&waiter.receive().unwrap()), Some(cluster.address(1)));
+}
+
+#[test]
+fn a_script_wakes_a_waiter_and_may_use_thousands_of_keys_that_it_did_not_declare() {
+    let cluster = Cluster::start(1, 1);
+    let (mut waiter, mut wire) = (block(cluster.address(0), "BLPOP {q}list 0"), cluster.connect(0));
+    let script =
+        "for\ti=1,3000\tdo\tredis.call('incr','{q}'..i)end\treturn(redis.call('rpush','{q}list','done'))";
+    let replies = wire
+        .pipeline(&["SET {q}7 10", &format!("EVAL {script} 1 {{q}}"), "GET {q}7", "GET {q}3000"])
+        .unwrap();
+    assert_eq!(replies[1..], [Value::Integer(1), bulk("11"), bulk("1")]);
+    assert_eq!(waiter.receive().unwrap(), words("{q}list done"));
+}

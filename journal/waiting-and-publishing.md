@@ -1,0 +1,44 @@
+# Waiting, publishing, and what else applications need
+
+## The problem
+
+No job queue ran. BullMQ's scripts use keys that they do not declare, and it blocks. Celery also publishes, and names keys of many slots in one transaction.
+The options below were weighed on paper, and only those in bold were built. **None of it has been timed yet**, nor has its cost to `GET` and `SET`.
+
+## Undeclared keys
+
+| Option | |
+|---|---|
+| Run the script again with each new key | Quadratic: a script that cleans up 5,000 keys would run 12 million commands |
+| Give a script its whole slot | A numbered database is one slot, so each script would stop it |
+| **The running job enters the key's line, by its order of submission** | It goes on where it was, and begins again only if another job is ahead. Older jobs wait only for running ones, so there is no deadlock |
+
+The first version kept a connection's order in the store, and its drill failed 12 seeds of 200: `INCR` passed an earlier script on a key that the script had not declared.
+The owner holds doubted writes (S22) before the store sees them, and held later orders only by their declared keys. It now holds a session's orders by slot, and 128 seeds passed.
+
+## Waiting and messages
+
+| Option | |
+|---|---|
+| Park the order at the owner | A lane drains before it moves, so each waiter would hold up every move |
+| Poll with a cursor | The same, and a pattern needs a poll for every partition |
+| **The owner sends news on the front's channel; the front tries again** | A try is an ordinary write, so receipts make it exactly once |
+
+For a planned move, subscribing at the receiver beforehand races with the move. So a new owner keeps 5 s of messages, and a feed goes on from them if the epochs are consecutive.
+
+Waking all of a key's waiters costs a try each for one element. Waking one at a time costs a sync each for a burst. So news wakes one, and each later success wakes two.
+
+A script's `PUBLISH` may be for any slot. If its owner sent it on, a crash there would lose it unnoticed. It returns to the front inside the reply, and so in the receipt.
+
+## Databases and the catalog
+
+A database is a prefix with a hash tag, added as a request is read. Orders, watches and backups needed no change. The price is `DBSIZE`, which must list the partitions of databases that have been used.
+
+Libraries and the setting for events are one hash. Pushing changes would need a channel from every node to its owner, even while nobody uses them. A lease of 200 ms costs only those who do.
+
+## What failed
+
+- A request that was parked got its database's prefix twice. The comparison with Valkey found it: two pipelined increments gave 2 and 3, not 2 and 5.
+- A leaver that knows of no other node releases its partition, which adds two to the epoch. Its subscribers are disconnected though they missed nothing: 21 seeds of 150, with a leave just after the only other node had joined. That stays so.
+- redis-py's cluster client would not send `PUBLISH` while `COMMAND` lacked the flag `pubsub`.
+- A script's messages are known only once it has been saved, so those of a later script in the same pipeline can pass them. A load that mixed scripts with `PUBLISH` showed this with no fault. It is open: `news::publishing::finish` should wait its turn, as `publish` does.
