@@ -48,6 +48,12 @@ Read these first, in order.
 | [naming-a-pool](naming-a-pool.md) | How a node is told which pool it serves |
 | [standing-orders](standing-orders.md) | Repair that outlives its command, and losses that are declared with nobody awake |
 | [hidden-keys](hidden-keys.md) | A second namespace in the index |
+| [cycles-at-once](cycles-at-once.md) | What limits pure writes, once the disk does not |
+| [folding](folding.md) | Folding: losing a zone, and writing on |
+| [large-machines](large-machines.md) | Several members on one machine |
+| [near-copies](near-copies.md) | Reading in one's own zone |
+| [overlapping-appends](overlapping-appends.md) | Several batches of a partition in flight |
+| [placing](placing.md) | Long mutations go straight to the image |
 
 ## A compute node
 
@@ -70,6 +76,9 @@ Read these first, in order.
 | [front-and-owner](front-and-owner.md) | The boundary between clients and the store |
 | [receipts](receipts.md) | Where a write's reply is kept so that it runs once, and how that is forgotten safely |
 | [repeating-forwarded-writes](repeating-forwarded-writes.md) | Sending a write again after its owner's death |
+| [holding-frames](holding-frames.md) | Holding frames for a common tick |
+| [storms](storms.md) | Storms of reconnections, and overload |
+| [turns-and-lone-reads](turns-and-lone-reads.md) | Longer turns, and reads without lines |
 
 ## The fleet
 
@@ -89,6 +98,8 @@ Read these first, in order.
 | [scale](scale.md) | What 400 million keys and 1,000 nodes needed |
 | [standing-still](standing-still.md) | When partitions move |
 | [receivers-set-the-pace](receivers-set-the-pace.md) | Who starts a move, and stopping for one commit |
+| [evening-events](evening-events.md) | What makes the evening late |
+| [slow-nodes](slow-nodes.md) | Nodes that are slow but alive |
 
 ## Collections
 
@@ -99,6 +110,7 @@ Read these first, in order.
 | [collection-commands](collection-commands.md) | How each type is filed, and searching nearest first |
 | [hashes](hashes.md) | Two forms of a hash, and deadlines on fields |
 | [long-commands](long-commands.md) | Commands as plain functions that can pause |
+| [drivers](drivers.md) | Drivers: fewer pages for a lookup, a rank and a search |
 
 ## Clients and tools
 
@@ -111,6 +123,10 @@ Read these first, in order.
 | [scanning-each-node](scanning-each-node.md) | Fixed shares, and then one node that lists everything |
 | [tls](tls.md) | Where TLS goes |
 | [transfer](transfer.md) | Backup, restore and import as ordinary clients; one instant for each slot; following a live source |
+| [export](export.md) | A way out: export, and the feed that it follows |
+| [gateway](gateway.md) | The gateway |
+| [nodes-that-fail-together](nodes-that-fail-together.md) | Nodes that fail together |
+| [waiting-and-publishing](waiting-and-publishing.md) | Waiting, publishing, and what else applications need |
 
 ## Testing
 

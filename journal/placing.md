@@ -43,7 +43,7 @@ A node places only while its trickle is behind, so a lone write never pays the s
 | At 700,000 | 23, 7.8, 233 | 6.8, 5.9, 3.8 |
 | At 1,200,000 | 217, 156, 56 | 113, 16, 8.2 |
 
-**We expected the rate to follow the bytes, and it did not move.**
+**We expected the rate to follow the bytes, and it did not move.** [Something else limits it](cycles-at-once.md).
 
 ## Tests
 
