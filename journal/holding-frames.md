@@ -70,7 +70,7 @@ Two of those collapsed at 400,000 a second, one with holding and one without. Th
 | Saturated, pooled | 523; 555 | 493; 517 | 428; 569 | 567 |
 | Only `SET`s, of uniform keys | 175; 201 | 191; 213 | 98; 231 | 231 |
 
-**On one machine, holding buys packets and idle cores with latency, and no throughput.** Against the quietest runs it may cost up to a tenth, which so few runs cannot settle. Whether it pays where packets
+**On one machine, holding buys packets and idle cores with latency, and no throughput.** Against the quietest runs it may cost a tenth, and a fifth or more in the noisier one, which so few runs cannot settle. Whether it pays where packets
 are the limit has not been measured on separate machines. Nor has the evening been run with and without it.
 
 - **3.2 packets is just missed.** Longer gaps reach it, as the earlier table shows, and add to every write's latency. That aim and a `SET` in 0.9 ms pull against each other at the same rate.
