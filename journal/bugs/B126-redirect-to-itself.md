@@ -42,3 +42,17 @@ I looked again for a way to serve a lone node's client with no error. A client t
 
 So `a_client_that_only_follows_redirects_…` now allows `TRYAGAIN` and a close from a node that is alone, just where it allowed a redirect to itself and a close from any node.
 `redirect_to_itself --paused` no longer shows. `serving::libraries::a_node_that_is_alone_does_not_redirect_to_itself` fails on `9493c1a`.
+
+## The script's set-up
+
+The script needs a redirected key to return to the lister. Two set-ups failed:
+
+| Set-up | What was wrong |
+|---|---|
+| A fourth node joins and leaves | The key went to another node in 1 run of 7. |
+| The same, until the key returns | Under M6 it returns only if the leave outruns the lister's report of its redirects: in 6 tries of 6 with no pause, and 0 of 8 after a second's pause. It also waited for the leaver's exit. The client then knew one node, so its scans failed, and `--paused` passed on `9493c1a`, which has the bug. |
+
+Now the lister starts alone, loses five sixths of the slots, and redirects keys throughout them. The fleet then shrinks to two, and cannot be levelled unless some return. The last `INCR` comes while the leavers still answer.
+
+`--paused` shows the bug on `9493c1a` in 3 runs of 3. On `35b3e5e` the plain script showed it in both runs that gave a verdict, and `--alone` in 6 of 8, where the first set-up managed 1 of 5 on the same busy machine.
+A range of 60 ports is too few for repeated runs with six nodes: joiners then find their ports in use.

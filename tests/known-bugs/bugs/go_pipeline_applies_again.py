@@ -10,6 +10,7 @@ from harness.checks import Bug
 from harness.cluster import Cluster
 from harness.libraries import Steps
 from harness.network import text
+from harness.protocol import Connection
 from harness.script import main
 
 
@@ -30,7 +31,8 @@ def case(lab, control):
             if int(answer.split()[1]) != sent:
                 extra.append(f"pipeline {sent} answered {answer[:40]!r}")
                 sent = int(answer.split()[1])
-        assert int(cluster.ask(gate, "GET", b) if cluster.owner(b) is gate else sent) == sent
+        with Connection(gate.any_key) as client:
+            assert int(client.call("GET", b)) == sent
         cluster.settle()
     closed = cluster.reading("unknown_outcomes")
     if extra:

@@ -29,7 +29,7 @@ async function scan() {
     for await (const page of node.scanStream({ match: "fixed*", count: 1000 })) page.forEach((key) => keys.add(key));
   return nodes.length ? keys.size : "no nodes";
 }
-let latest = await scan();
+let latest = await scan().catch(String);
 createInterface({ input: process.stdin }).on("line", () => console.log(JSON.stringify(latest)));
 console.log("ready");
 for (;; await sleep(20)) latest = await scan().catch(String);

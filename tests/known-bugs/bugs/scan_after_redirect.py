@@ -54,12 +54,15 @@ def fill(cluster):
 
 
 def join(cluster, keys):
-    """Returns the new node, and those of the keys that it took."""
-    joiner = cluster.add()
-    cluster.settle()
-    time.sleep(1.5)
-    slots = cluster.slots()
-    return joiner, [key for key in keys if owner_in(slots, key) == joiner.address]
+    """Returns one of the keys that a new node took. A joiner's slots may come from any node, so several may have to join."""
+    for _ in range(5):
+        joiner = cluster.add()
+        cluster.settle()
+        time.sleep(1.5)
+        slots = cluster.slots()
+        if taken := [key for key in keys if owner_in(slots, key) == joiner.address]:
+            return taken[0]
+    raise Failure("no joiner took a key from the lister")
 
 
 def case(lab, control):
@@ -67,7 +70,7 @@ def case(lab, control):
     keys = cluster.keys_on(lister := fill(cluster), 300)
     step = steps(node_program(lab, PROGRAM, *map(str, lister.address), "named" if control else ""))
     step(keys[0])
-    step(join(cluster, keys)[1][0])
+    step(join(cluster, keys))
     scans = []
     for _ in range(3):
         time.sleep(1)
