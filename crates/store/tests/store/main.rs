@@ -89,8 +89,13 @@ async fn key_count(worker: &Worker) -> Result<u64, tenure_store::ScanError> {
 }
 
 async fn assert_holds(worker: &Worker, model: &Model, keys: u32) {
-    for (key, reply) in join_all((0..keys).map(|key| worker.get(key))).await.into_iter().enumerate() {
-        assert!(reply.unwrap() == [model.get(&(key as u32)).cloned()], "key {key}");
+    // The store rightly refuses a flood of reads that it cannot answer in two seconds.
+    const AT_ONCE: u32 = 4000;
+    for first in (0..keys).step_by(AT_ONCE as usize) {
+        let group = first..keys.min(first + AT_ONCE);
+        for (key, reply) in group.clone().zip(join_all(group.map(|key| worker.get(key))).await) {
+            assert!(reply.unwrap() == [model.get(&key).cloned()], "key {key}");
+        }
     }
     assert_lists(worker, model).await;
 }
