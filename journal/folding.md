@@ -56,4 +56,8 @@ A long wait cannot be the only sign, since a flood of puts waits in any pool, an
 | After 0.4 s, with the fill counted rightly | 2.6 | 0 | 0.7 s |
 
 **Wrong guess.** That the wait was too long, and then that the cleaner had taken the whole core. A debug line showed a fill of 43% in a full pool: it counted a segment for each row of the table, and folded rows share theirs.
+
+**A pool that was 59% full refused puts.** Far members are tried once a shortage has lasted 0.3 s, but any gain of the cleaner starts that count again, while a put's 0.4 s run on. So a partition whose neighbours were
+full could be refused beside four empty members. On busy cores, `one_partition_alone_goes_beyond_its_neighbours_once_they_are_full` met this in 4 runs of 180, and failed each time. Now nothing is shed while a far pair
+has room: it met the case in 10 runs of 180, and passed them all.
 `exposed_bytes` had the same fault. In the last run every error was an `OOM`.

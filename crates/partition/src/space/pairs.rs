@@ -154,6 +154,13 @@ impl Space {
         self.remoteness(partition, member) == 0
     }
 
+    /// Whether a lasting shortage would give the partition a pair with room, which it may not use until then.
+    pub(super) fn has_room_afar(&self, partition: PartitionId) -> bool {
+        let mut roomy = self.preferred_members(partition);
+        roomy.retain(|&member| self.has_room(member) && self.free_share(member) >= CROWDED);
+        roomy.iter().any(|&member| !self.is_near(partition, member)) && self.pair_among(&roomy).is_some()
+    }
+
     pub fn least_free_share(&self, members: &[MemberId]) -> f32 {
         members.iter().map(|&member| self.free_share(member)).fold(1.0, f32::min)
     }

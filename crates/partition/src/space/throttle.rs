@@ -262,7 +262,7 @@ impl Space {
                 }
                 self.note_claim(count, 0)?;
             }
-            if self.should_shed(began.elapsed(), count, &pair) {
+            if self.should_shed(began.elapsed(), count, &pair) && !self.has_room_afar(claimant.partition) {
                 return Err(self.refuse_puts());
             }
             hooks::probe("space: puts waited for the cleaner");
