@@ -96,6 +96,6 @@ pub fn run(args: Args) -> Result<()> {
 
 fn name_databases(databases: &BTreeMap<String, u64>, loader: &Loader) -> Result<()> {
     let name =
-        |(name, keys)| loader.name_keys(&format!("{keys} keys in {name}"), "Tenure has only database 0");
+        |(name, keys)| loader.name_keys(&format!("{keys} keys in {name}"), "only database 0 is imported");
     databases.iter().try_for_each(name)
 }

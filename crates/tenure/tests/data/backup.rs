@@ -1,7 +1,7 @@
 use std::fs;
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tenure_conformance::Server;
 use tenure_fleet::{Client, NodeId, Reply};
@@ -107,6 +107,42 @@ fn a_backup_taken_through_a_join_a_kill_and_a_leave_restores_every_key() {
     for key in &keys {
         let dump = restored.ask(&["TENURE.DUMP", key]);
         assert!(dump.marker == '*' && dump == original.ask(&["TENURE.DUMP", key]), "{key:?}");
+    }
+}
+
+#[test]
+fn numbered_databases_and_libraries_are_restored_and_not_overwritten_unasked() {
+    let (source, target) = (Cluster::start(8), Cluster::start(4));
+    let (mut original, mut restored) = (source.connect(), target.connect());
+    let library = "#!lua name=trips\nredis.register_function('fare', function() return 12 end)";
+    original.ask(&["FUNCTION", "LOAD", library]);
+    for database in 1..16 {
+        original.say(&format!("SELECT {database}"));
+        original.say(&format!("SET trip {database}"));
+    }
+    assert_ends(&source.run(&["backup", "saved"]), 0, "Saved");
+    let file = source.directory.path().join("saved");
+    let restore = || target.run(&["restore", file.to_str().unwrap()]);
+
+    restored.say("SELECT 1");
+    restored.say("SET trip other");
+    assert_ends(&restore(), 1, "already holds keys");
+    assert_eq!(restored.ask(&["GETDEL", "trip"]).value.as_text(), Some("other"));
+
+    assert_ends(&restore(), 0, "Restored");
+    for database in (1..16).map(|number| number.to_string()) {
+        restored.ask(&["SELECT", &database]);
+        assert_eq!(restored.ask(&["GET", "trip"]).value.as_text(), Some(&*database));
+    }
+    // S39: a node may rely on its older copy of the catalog for a moment.
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while restored.ask(&["FCALL", "fare", "0"]).value != Value::Integer(12) {
+        assert!(Instant::now() < deadline, "the library is missing");
+        sleep(Duration::from_millis(20));
+    }
+    for (database, keys) in [("15", 1), ("0", 0)] {
+        restored.ask(&["SELECT", database]);
+        assert_eq!(restored.ask(&["DBSIZE"]).value, Value::Integer(keys));
     }
 }
 
