@@ -41,4 +41,7 @@ Libraries and the setting for events are one hash. Pushing changes would need a 
 - A request that was parked got its database's prefix twice. The comparison with Valkey found it: two pipelined increments gave 2 and 3, not 2 and 5.
 - A leaver that knows of no other node releases its partition, which adds two to the epoch. Its subscribers are disconnected though they missed nothing: 21 seeds of 150, with a leave just after the only other node had joined. That stays so.
 - redis-py's cluster client would not send `PUBLISH` while `COMMAND` lacked the flag `pubsub`.
-- A script's messages are known only once it has been saved, so those of a later script in the same pipeline can pass them. A load that mixed scripts with `PUBLISH` showed this with no fault. It is open: `news::publishing::finish` should wait its turn, as `publish` does.
+- A script's or a transaction's messages left as soon as it was saved. So they passed those of an earlier script in a slower slot, and an earlier `PUBLISH` that still waited for its turn. A load that mixed them showed this with no fault.
+  One guess was that `PUBLISH` passed the scripts, but it has always waited for their answers. Now all take the same turns. A turn passes when the last message is submitted, not answered, so a pipeline pays no round trip for each.
+  A closed connection has no replies to take turns by: its saved scripts' messages still leave, unless a later one has.
+- A transaction sent its scripts' messages before those that it had queued. Each now carries the number of its step.

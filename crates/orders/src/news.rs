@@ -240,19 +240,24 @@ fn take_message(input: &mut BytesMut) -> Result<Message, Malformed> {
 const POSTSCRIPT: u8 = b'p';
 
 /// S36: a script's messages go back to its front at the end of its reply, and so are in its receipt too.
-pub fn postscript(messages: &[Message]) -> BytesMut {
+pub fn postscript(messages: &[Message], steps: &[u32]) -> BytesMut {
     let mut output = BytesMut::new();
-    messages.iter().for_each(|message| put_message(message, &mut output));
+    for (index, message) in messages.iter().enumerate() {
+        output.put_u32_le(steps.get(index).copied().unwrap_or(0));
+        put_message(message, &mut output);
+    }
     output.put_u32_le(output.len() as u32);
     output.put_u8(POSTSCRIPT);
     output
 }
 
-/// Takes any [`postscript`] off a reply.
-pub fn take_postscript(reply: &mut Bytes) -> Option<Vec<Message>> {
+/// Takes any [`postscript`] off a reply. Each message comes after the number of its step.
+pub fn take_postscript(reply: &mut Bytes) -> Option<Vec<(u32, Message)>> {
     let (rest, length) = reply.strip_suffix(&[POSTSCRIPT])?.split_last_chunk()?;
     let start = rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?;
     let mut input = BytesMut::from(&rest[start..]);
     reply.truncate(start);
-    Some(std::iter::from_fn(|| take_message(&mut input).ok()).collect())
+    Some(
+        std::iter::from_fn(|| Some((input.try_get_u32_le().ok()?, take_message(&mut input).ok()?))).collect(),
+    )
 }

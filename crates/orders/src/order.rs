@@ -80,6 +80,8 @@ pub struct Messages {
     pub to_post: Vec<Message>,
     /// For the end of the reply.
     pub to_pass_back: Vec<Message>,
+    /// In a transaction, the step that made each of those.
+    pub steps: Vec<u32>,
     pub bytes: usize,
 }
 

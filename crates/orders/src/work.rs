@@ -96,7 +96,8 @@ pub struct Transaction {
     pub steps: Vec<Step>,
     /// These two stay on the client's node.
     pub script_changes: Option<ScriptChanges>,
-    pub messages: Vec<Message>,
+    /// Each after the number of its step.
+    pub messages: Vec<(u32, Message)>,
     /// The watched keys, then each step's. Empty if it has no step with a key.
     keys: Vec<Bytes>,
     needs_values: Vec<bool>,

@@ -164,6 +164,9 @@ fn run_transaction(
             Step::Eval(eval) => {
                 script.get_or_insert_default().run(eval, keys, *first_key, seed, reply)?;
                 *first_key += eval.call.key_count();
+                if let Some(messages) = keys.boards.messages.borrow_mut().as_mut() {
+                    messages.steps.resize(messages.to_pass_back.len(), *done as u32);
+                }
             }
         }
         if is_over_limit {
@@ -187,7 +190,7 @@ fn in_slices(
         if let Some(messages) =
             keys.boards.messages.borrow().as_ref().filter(|it| !it.to_pass_back.is_empty())
         {
-            reply.raw(&postscript(&messages.to_pass_back));
+            reply.raw(&postscript(&messages.to_pass_back, &messages.steps));
         }
         return None;
     }

@@ -1,7 +1,7 @@
-"""Queues with blocking pops, and channels, at gateways and in two databases, through faults: BINARY [SECONDS [--mixed]].
+"""Queues with blocking pops, and channels, at gateways and in two databases, through faults: BINARY [SECONDS].
 
 No element is given out twice or lost, no waiter sleeps beside one, and a subscriber has every message once or is disconnected.
-`--mixed` pipelines PUBLISH with scripts of several slots that publish. Their order is not kept, which is an open bug.
+Each publisher pipelines PUBLISH with scripts of several slots that publish, and their order must be kept.
 """
 
 import collections
@@ -48,7 +48,6 @@ def case(lab, _):
         sent = [next(numbers) for _ in range(rng.choice([1, 8]))]
         script = ("EVAL", "redis.call('incr', KEYS[1]) return redis.call('publish', ARGV[1], ARGV[2])", 1)
         ways = [("PUBLISH",), *[(*script, key) for key in range(3)]]
-        ways = ways if "--mixed" in sys.argv else [ways[int(channel[-1]) % 2]]
         replies = connection.pipeline([(*rng.choice(ways), channel, number) for number in sent])
         published[channel].update(number for number, reply in zip(sent, replies) if not is_error("publish", reply))
 

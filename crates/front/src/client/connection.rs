@@ -45,8 +45,9 @@ pub enum Reading {
 /// See `news::publishing`.
 #[derive(Default)]
 pub struct Publishing {
-    /// The ticket after its last message that was taken, and after the last that was sent.
-    pub taken_below: Cell<Ticket>,
+    /// How many requests wait for their turn to send messages.
+    pub waiting: Cell<usize>,
+    /// The ticket after the last request that has sent all its messages.
     pub sent_below: Cell<Ticket>,
     pub progressed: Signal,
 }

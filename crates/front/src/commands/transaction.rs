@@ -117,8 +117,9 @@ pub fn exec(front: &Rc<Front>, connection: &Rc<Connection>) {
     let changes_scripts = has_script_command || !library.has_all_of(&pending.precompiled);
     let draft = changes_scripts.then(|| (library.draft(), calls.clone()));
     let scripts = draft.as_ref().map_or(library, |draft| &draft.0);
-    let publishes = calls.iter().filter(|call| call.server_command() == Some(ServerCommand::Publish));
-    let messages = Vec::from_iter(publishes.map(|call| Message::of(call.request())));
+    let publishes =
+        (0..).zip(&calls).filter(|(_, call)| call.server_command() == Some(ServerCommand::Publish));
+    let messages = Vec::from_iter(publishes.map(|(step, call)| (step, Message::of(call.request()))));
     let steps = calls.into_iter().map(|call| step_of(front, connection, call, scripts, &mut pending));
     let steps = match steps.collect::<Result<Vec<_>, _>>() {
         Ok(steps) => steps,

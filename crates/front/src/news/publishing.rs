@@ -2,6 +2,7 @@
 //!
 //! S36: a message leaves only when all that its connection sent before it has been answered, other messages apart. So
 //! whoever gets it finds those writes saved. One from a transaction or a script leaves when that has been saved.
+//! A connection's messages leave in the order of its requests, however they were made.
 
 use std::rc::Rc;
 
@@ -12,7 +13,7 @@ use tenure_host::spawn;
 use tenure_orders::{OPERATION_BYTES, Work};
 use tenure_resp::{Protocol, key_slot};
 
-use crate::client::Connection;
+use crate::client::{Connection, Ticket};
 use crate::replies;
 use crate::routing::ask_as;
 use crate::state::Front;
@@ -24,22 +25,32 @@ const MESSAGES_AT_ONCE: usize = 256;
 pub fn publish(front: &Rc<Front>, connection: &Rc<Connection>, message: Message) {
     let (ticket, timing) = (connection.reserve(message.bytes(), false), connection.latest.get());
     let charge = front.clients.flight.requests.take(2 * message.bytes() + OPERATION_BYTES);
-    let since = connection.publishing.taken_below.replace(ticket + 1);
     let (front, connection) = (front.clone(), connection.clone());
     spawn(async move {
-        let publishing = &connection.publishing;
-        let is_due =
-            || publishing.sent_below.get() == since && connection.output.borrow().has_answered(since..ticket);
-        publishing.progressed.until(|| connection.is_closed() || is_due()).await;
-        publishing.sent_below.set(ticket + 1);
-        publishing.progressed.notify();
+        await_turn(&connection, ticket).await;
         if !connection.is_closed() {
+            pass_turn(&connection, ticket);
             let reply = send(&front, &connection, &message).await;
             replies::note_latency(&front, &connection, timing, reply.starts_with(b"-"), || None);
             drop(charge);
             replies::answer(&front, &connection, ticket, reply);
         }
     });
+}
+
+/// Until each earlier request has been answered or has sent all its messages, or the connection is closed.
+async fn await_turn(connection: &Connection, ticket: Ticket) {
+    let publishing = &connection.publishing;
+    let is_due = || connection.output.borrow().has_answered(publishing.sent_below.get()..ticket);
+    publishing.waiting.update(|count| count + 1);
+    publishing.progressed.until(|| connection.is_closed() || is_due()).await;
+    publishing.waiting.update(|count| count - 1);
+}
+
+/// The request's last message must be submitted before this task yields.
+fn pass_turn(connection: &Connection, ticket: Ticket) {
+    connection.publishing.sent_below.set(ticket + 1);
+    connection.publishing.progressed.notify();
 }
 
 /// It goes out even if its client has hung up, since it can overwrite nothing.
@@ -65,20 +76,25 @@ pub(super) async fn publish_for_committed(front: Rc<Front>) {
     }
 }
 
-async fn finish(
-    front: Rc<Front>,
-    Committed { connection, ticket, reply, messages, from_scripts }: Committed,
-) {
-    let bytes = reply.len() + messages.iter().map(Message::bytes).sum::<usize>();
+async fn finish(front: Rc<Front>, Committed { connection, ticket, reply, messages }: Committed) {
+    let bytes = reply.len() + messages.iter().map(|it| it.message.bytes()).sum::<usize>();
     let _charge = front.clients.flight.requests.take(bytes);
-    let sendings = stream::iter(&messages).map(|message| send(&front, &connection, message));
+    await_turn(&connection, ticket).await;
+    // A closed connection takes no turns. Its client gets no answer, so what would be out of order is left unsent.
+    let in_order = messages.iter().take_while(|_| connection.publishing.sent_below.get() <= ticket);
+    let sendings = stream::iter(in_order.zip(1..)).map(async |(outgoing, count)| {
+        if count == messages.len() {
+            pass_turn(&connection, ticket);
+        }
+        (outgoing.is_queued, send(&front, &connection, &outgoing.message).await)
+    });
     let answers: Vec<_> = sendings.buffered(MESSAGES_AT_ONCE).collect().await;
-    let (of_scripts, queued) = answers.split_at(from_scripts);
-    let reply = match of_scripts.iter().find(|answer| answer.starts_with(b"-")) {
+    let (queued, of_scripts): (Vec<_>, Vec<_>) = answers.into_iter().partition(|&(is_queued, _)| is_queued);
+    let reply = match of_scripts.iter().find(|(_, answer)| answer.starts_with(b"-")) {
         Some(_) => front.encode_error(
             "ERR the script ran and was saved, but one of its messages may not have been published",
         ),
-        None => front.outbox.fill_in(&reply, queued),
+        None => front.outbox.fill_in(&reply, queued.iter().map(|(_, answer)| answer)),
     };
     replies::answer(&front, &connection, ticket, reply);
 }

@@ -16,7 +16,7 @@ use crate::client::{Connection, Ticket};
 use crate::escort::Escort;
 use crate::operation::{Operation, Origin};
 use crate::state::Front;
-use crate::state::outbox::Committed;
+use crate::state::outbox::{Committed, Outgoing};
 
 const OVERTAKEN: Bytes = Bytes::from_static(
     b"-TRYAGAIN the key was written while this write was on a slow way to its owner; nothing was changed\r\n",
@@ -168,17 +168,18 @@ fn answer_after_messages(
     work: &Work,
     mut reply: Bytes,
 ) {
-    let mut messages = take_postscript(&mut reply).unwrap_or_default();
-    let from_scripts = messages.len();
+    let outgoing = |is_queued| move |(step, message)| Outgoing { message, step, is_queued };
+    let mut messages = Vec::from_iter(take_postscript(&mut reply).into_iter().flatten().map(outgoing(false)));
     if let Work::Transaction(transaction) = work
         && Transaction::has_committed(&reply)
     {
-        messages.extend_from_slice(&transaction.messages);
+        messages.extend(transaction.messages.iter().cloned().map(outgoing(true)));
+        messages.sort_by_key(|it| it.step);
     }
     if messages.is_empty() {
         return client::answer(front, connection, ticket, reply);
     }
-    front.outbox.add(Committed { connection: connection.clone(), ticket, reply, messages, from_scripts });
+    front.outbox.add(Committed { connection: connection.clone(), ticket, reply, messages });
 }
 
 /// See `client::overtaking`.

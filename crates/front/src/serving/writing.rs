@@ -74,7 +74,7 @@ fn write(front: &Rc<Front>, connection: &Rc<Connection>) {
     if let Some(read) = due {
         routing::submit(front, read);
     }
-    if connection.publishing.sent_below != connection.publishing.taken_below {
+    if connection.publishing.waiting.get() > 0 {
         connection.publishing.progressed.notify();
     }
     if connection.withholds_replies() {

@@ -13,9 +13,16 @@ pub struct Committed {
     pub connection: Rc<Connection>,
     pub ticket: Ticket,
     pub reply: Bytes,
-    /// This many from scripts, and then those that were queued.
-    pub messages: Vec<Message>,
-    pub from_scripts: usize,
+    /// In the order in which they were made.
+    pub messages: Vec<Outgoing>,
+}
+
+pub struct Outgoing {
+    pub message: Message,
+    /// Of its transaction.
+    pub step: u32,
+    /// It is no script's, so its answer belongs in the reply.
+    pub is_queued: bool,
 }
 
 pub struct Outbox {
@@ -36,9 +43,9 @@ impl Outbox {
         self.filled.notify();
     }
 
-    pub fn fill_in(&self, reply: &[u8], answers: &[Bytes]) -> Bytes {
+    pub fn fill_in<'a>(&self, reply: &[u8], answers: impl Iterator<Item = &'a Bytes>) -> Bytes {
         let (mut whole, mut copied) = (Vec::with_capacity(reply.len()), 0);
-        for (answer, at) in answers.iter().zip(memchr::memmem::find_iter(reply, &self.blank)) {
+        for (answer, at) in answers.zip(memchr::memmem::find_iter(reply, &self.blank)) {
             whole.extend_from_slice(&reply[copied..at]);
             whole.extend_from_slice(answer);
             copied = at + self.blank.len();

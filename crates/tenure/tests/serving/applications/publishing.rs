@@ -90,6 +90,40 @@ fn a_message_does_not_pass_the_writes_that_were_sent_before_it() {
     }
 }
 
+/// Pipelines `round` many times. Each `#` is the next message, and each `@` a new key.
+fn assert_messages_keep_their_order(round: &[&str]) {
+    let (mut cluster, gateway) = with_gateway(2);
+    let (mut commands, mut sent) = (Vec::new(), 0);
+    for command in round.repeat(100) {
+        commands.push(command.replace(['#', '@'], &sent.to_string()));
+        sent += usize::from(command.contains('#'));
+    }
+    let [gateway_address, any_key, _] = ways_in(&mut cluster, &gateway);
+    for way in [gateway_address, any_key] {
+        let [mut subscriber, mut publisher] = [way; 2].map(Wire::connect);
+        subscriber.call("SUBSCRIBE news");
+        let replies = publisher.pipeline(&commands).unwrap();
+        assert_eq!(replies.iter().find_map(error_code), None);
+        for number in 0..sent {
+            assert_eq!(subscriber.receive().unwrap(), words(&format!("message news {number}")));
+        }
+    }
+}
+
+const PUBLISHING_SCRIPT: &str = "EVAL redis.call('incr',KEYS[1]);redis.call('publish','news',ARGV[1]) 1 @ #";
+
+#[test]
+fn messages_of_pipelined_scripts_and_transactions_pass_no_earlier_one() {
+    let (script, plain) = (PUBLISHING_SCRIPT, "PUBLISH news #");
+    assert_messages_keep_their_order(&[script, plain, script, script, "MULTI", "INCR @", plain, "EXEC"]);
+}
+
+#[test]
+fn a_transactions_messages_and_its_scripts_come_in_the_order_queued() {
+    let (script, plain) = (&*PUBLISHING_SCRIPT.replace('@', "key"), "PUBLISH news #");
+    assert_messages_keep_their_order(&["MULTI", plain, script, plain, plain, script, "EXEC"]);
+}
+
 #[test]
 fn a_subscriber_that_does_not_read_is_dropped_and_limits_are_errors() {
     let (_cluster, gateway) = with_gateway(1);
