@@ -707,3 +707,26 @@ Each of the 21 that came between `9493c1a` and `a1a5019` was read with its uses.
 | A key's wait for a front's word, its memory of that, the time for repeats, the limit on `KEYS` | An error, or `UNKNOWN` |
 | An offer's life and freshness, and the wait for the other promises | The seats decide, by CAS. At worst a takeover follows. |
 | The rest | They pace polls, moves, repairs and the tools' waits. |
+
+## A node that erases itself (C24)
+
+The code was read at `3fb8f5c`, and these were tried on pools of four to six processes, under a standing order.
+
+| After one node stops | Result |
+|---|---|
+| Its partner has a flipped bit in the middle of each segment | **The only sound copy was erased.** The repair copied the damage, the pool counted as whole, and the planner logged that everything had two copies |
+| It is given up, its partner loses its disk before the repair, and that loss is accepted | **The only copy of 17 keys of 100 was erased** when the first node returned, with the same line in the log |
+| It is given up, and its partner stops before the repair | Held: the disk was kept |
+| Its partner returns on a snapshot, at once or 4 s later, with the owner alive or not | Held in 5 runs: nothing was given up |
+
+Both failures came from asking the roots, which say only that a repair has nothing left to do. Now the planner first runs `check`, and `accept-loss` marks every node that was given up as not to be erased.
+The planner reads the order and the member's entry again after the check. It costs a reading of the whole pool for each returning member, which has not been timed on a large one.
+
+**Open: a kept disk cannot be used once the damage has been copied.** `accept-loss --member N` was expected to take it back, but answers that all it held has another copy. To see that, run it at the end of
+`a_returning_disk_is_kept_while_the_pool_has_damage`. Reading every other copy before a declaration would prevent it, but would delay each repair, and let one bad record stop it.
+
+From reading alone:
+
+- An erasure renames only that member's `disk`, so its siblings and other files stay, and a crash leaves the old disk or a draft.
+- The mark names one disk, so a late or repeated one does nothing to the next, and another pool's disk is passed over. A running clone of the whole pool is not another pool: it could dismiss a member of the original that it had given up and then reached.
+- `repair --lost` changes nothing for a node that the order has given up already, so that one is still erased.

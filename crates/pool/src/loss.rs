@@ -33,6 +33,7 @@ pub async fn accept_loss<Failure: Display>(
     pool.look_up(&[id]).await;
     let member = pool.member(id)?;
     let is_refused = insist_on_loss(pool, &member, address, &lacks_data).await?;
+    pool.stop_awaiting().await;
     // With two copies an old disk needs no new history: only what points at its losses must go.
     if !is_refused && !pool.needs_witnesses() {
         return prepare(pool, id, &restamp).await;

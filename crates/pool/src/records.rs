@@ -226,7 +226,7 @@ pub(crate) struct Entry {
     pub domain: u32,
     /// Formats before 4 hashed a zone's name as it was typed, with any spaces and capitals.
     pub has_plain_zone: bool,
-    /// C24: it was the standing order that gave it up.
+    /// C24: it was the standing order that gave it up, and no loss has been accepted since.
     pub may_return: bool,
     /// C23: how often seats had been dealt when it departed. Until then, at most how often they have been.
     pub deals: u16,

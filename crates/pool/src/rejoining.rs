@@ -10,7 +10,7 @@ use tenure_host::{hooks, timeout};
 
 use crate::departure::format_as;
 use crate::disk::Disk;
-use crate::membership::{PATIENCE, add_disk, announce, revised};
+use crate::membership::{PATIENCE, add_disk, announce, publish_all, revised};
 use crate::order::decide;
 use crate::placement::{History, Placement};
 use crate::records::{Entry, Stage};
@@ -37,7 +37,14 @@ impl Pool {
         awaited
     }
 
-    /// For one of those: its own disk, or an empty one. Any other is left alone.
+    /// Before a loss is accepted. The pool will look sound again, though their disks may have what it has forgotten.
+    pub(crate) async fn stop_awaiting(&self) {
+        for (id, entry) in self.directory().into_iter().filter(|(_, entry)| entry.may_return) {
+            publish_all(self, id, Entry { may_return: false, revision: entry.revision + 1, ..entry }).await;
+        }
+    }
+
+    /// For one that is awaited: its own disk, or an empty one. Any other is left alone.
     pub async fn returner(&self, member: MemberId) -> Option<Returner> {
         let entry = self.directory().remove(&member)?;
         let disk = timeout(PATIENCE, Disk::find(&entry.address, &self.0.secrets)).await?.ok()?;
@@ -59,6 +66,12 @@ async fn dismiss(disk: &Disk) -> Result<(), AdminError> {
 impl Returner {
     pub fn has_old_disk(&self) -> bool {
         self.disk.identity() == self.entry.disk
+    }
+
+    /// Whether its entry is as it was found, in the directories of a quorum.
+    pub async fn is_still_awaited(&self, pool: &Pool) -> Result<bool, AdminError> {
+        decide(pool, None, async || Ok::<_, AdminError>(None)).await?;
+        Ok(pool.directory()[&self.member] == self.entry)
     }
 
     /// Only once everything has two copies elsewhere. Until then `accept-loss` may need the disk.

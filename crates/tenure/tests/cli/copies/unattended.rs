@@ -114,6 +114,44 @@ fn a_node_that_the_standing_order_gave_up_rejoins_empty_and_gets_its_share_back(
     site.read_without(&[2], KEYS);
 }
 
+/// The standing order has given up node 1, whose disk has the only sound copy of some values.
+fn site_without_the_sound_copy() -> Site {
+    let mut site = Site::new(&[1; 4], 16, "");
+    site.write(KEYS);
+    site.await_status(SAFE);
+    succeeds(&site.line("repair --after 2s"));
+    site.damage_values(0);
+    site.stop(&[1]);
+    eventually("the loss", || (site.states() == "up up up").then_some(()));
+    site
+}
+
+#[test]
+fn a_returning_disk_is_kept_while_the_pool_has_damage() {
+    let mut site = site_without_the_sound_copy();
+    site.start(1);
+    let log = || Some(site.compute.as_ref()?.output()).filter(|log| log.contains("memory node 1 is back"));
+    let log = eventually("the planner's verdict", log);
+    fails(&site.line("check"), "is invalid");
+    assert!(log.contains("its disk is kept") && !log.contains("its disk is erased"), "{log}");
+}
+
+#[test]
+fn no_disk_is_awaited_for_erasure_once_a_loss_has_been_accepted_without_it() {
+    let mut site = site_without_the_sound_copy();
+    site.compute = None;
+    let awaited = || {
+        let address = site.memory[2].address.to_string();
+        block_on(async move { Pool::open(&[&address], &Secrets::default()).await.unwrap().awaited() })
+            .unwrap()
+    };
+    assert_eq!(awaited(), [MemberId(1)]);
+    let damaged = site.json("check --json")["damaged_members"].take();
+    let member = damaged.as_array().unwrap().iter().find(|&member| member != 1).unwrap();
+    succeeds(&site.line(&format!("accept-loss --member {member}")));
+    assert_eq!(awaited(), []);
+}
+
 #[test]
 fn a_distant_memory_node_is_checked_when_it_restarts() {
     let mut site = Site::new(&[1; 3], 32, "");
