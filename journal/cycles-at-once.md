@@ -36,3 +36,15 @@ With three workers on a busy machine, 102,000 and 95,000 a second became 121,000
 | 6, 3, 6 | 6, 2, 4 | 2, 4, 2 |
 
 None held. Most late windows have a spell of about five seconds with p99 at 10 to 40 ms, which comes at any load and in all three builds. It looks like the host's disk, but no floor was run beside it to show that.
+
+## Against the last release
+
+Saturated on a quiet machine, in thousands a second: three alternating runs, with steps of 3 s, all linearizable.
+
+| | 9493c1a | a8eeacb |
+|---|---|---|
+| Uniform `SET`s | 116, 161, 177 | 199, 278, 259 |
+| Multiplexed | 2,007, 2,358, 2,115 | 1,847, 2,258, 2,337 |
+| Pooled | 458, 469, 436 | 424, 484, 496 |
+
+In the same sitting `chaos` passed twice through six gateways, with 3.76 million operations each.
