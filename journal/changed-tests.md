@@ -156,3 +156,6 @@ A model that wrote none of these changes compared them with their forms at that 
 | Pool, adding a member twice; `cli/copies`, an entry's flag; the tests of `import --follow` | As strict: a narrower error, a new offset, and a new name. |
 
 That reader also changed the loads. `steps` now counts a wait that has not ended, and `libraries`, `limits` and `backup_of_damage` have verdicts. `tools_on_hung_disk` and `idle_cost_of_witnesses` judged nothing, and were deleted.
+
+Two later changes were read by someone who did not write them. `98e79d1` changes four guards' set-ups: their verdicts are the same, and B74's is stricter.
+`4e068cd` reads a model's keys back 4,000 at a time. It checks the same values, under a lighter load.

@@ -62,12 +62,7 @@ struct Machine {
 
 impl Machine {
     fn start(host: u8) -> Machine {
-        let ports: Vec<_> = eventually("ports in a row", || {
-            let first = port();
-            let next = |step| Port::reserve(first.address.port().checked_add(step)?).ok();
-            let rest = (1..MEMBERS).map(next).collect::<Option<Vec<_>>>()?;
-            Some([first].into_iter().chain(rest).collect())
-        });
+        let ports = Port::reserve_row(MEMBERS).unwrap();
         let (directory, host, first) =
             (TempDir::new().unwrap(), format!("127.0.0.{host}"), ports[0].address.port());
         let line = format!(
