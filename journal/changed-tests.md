@@ -146,7 +146,7 @@ A model that wrote none of these changes compared them with their forms at that 
 
 | Test | Verdict |
 |---|---|
-| `redirect_to_itself` | As strict. Its set-up starts over until the key returns to the lister, which the planner never promised. The trigger and the verdict are the same, and the leaver must now have exited. |
+| `redirect_to_itself` | Judged as strict, **wrongly**: `--paused` no longer showed the bug, until `98e79d1`. Its set-up starts over until the key returns to the lister, which the planner never promised. The trigger and the verdict are the same, and the leaver must now have exited. |
 | `crowded`, idle owners | **Reversed, with the rule (C21).** They had to move values, and now must clean and move none. Puts still may not be refused. |
 | The simulator's check that no value moves | Stricter: low space is no excuse. It also sees placed mutations, and now looks at each mutation by itself. |
 | The simulator's client | At a gateway only, it lets a connection be served after a refusal has reached it, as is promised there. |
