@@ -26,7 +26,7 @@ two passes. After each of ten evenings a worker averages at most six runs.
 ## What measuring changed
 
 Most figures are from `experiments/control_times.py`, on a machine whose 32 cores were shared and whose load average
-was 30 to 120. They show causes, not best cases. The present times are in `docs/control-plane.md`.
+was 30 to 120. They show causes, not best cases. The present times are in `docs/internals/control-plane.md`.
 
 **Frames cost more than bytes.** With 384 workers as threads and four memory nodes, the memory nodes were 70% busy at
 idle and saturated in a join, with 40% of their profile in one kernel spin-lock routine. I had expected the
@@ -66,7 +66,7 @@ ordinary Zipf load got relays as traffic began. Both are now instantaneous, and 
 
 ## What will break first
 
-[Outposts](../docs/control-plane.md) have since relieved this, in pools of more than three memory nodes.
+[Outposts](../docs/internals/control-plane.md) have since relieved this, in pools of more than three memory nodes.
 Without them, each of the three board members answers about 17 frames a second for every worker (10 beats, and 7 polls), so 17,000
 at 1,000 workers, on top of its share of the data. Memory nodes on the test machine were 70% busy at about 14,000. Beating
 on two members, or keeping the board on memory nodes that hold no data, would relieve that.

@@ -1,7 +1,7 @@
 # The evening, a hot key and overload
 
 The aim is that no event makes a second late. The present figures are in [elasticity.md](../docs/elasticity.md) and
-[hot-keys.md](../docs/hot-keys.md). Runs here used the judge, an independent load generator and checker, on rented 32-core virtual machines, with 16 cores for the nodes,
+[hot-keys.md](../docs/internals/hot-keys.md). Runs here used the judge, an independent load generator and checker, on rented 32-core virtual machines, with 16 cores for the nodes,
 unless they say otherwise. Each is one run. The machines' hosts varied greatly: they withheld from 0.2 to 412 CPU seconds a run.
 
 ## Why seconds were late

@@ -1,6 +1,6 @@
 # Links that flap or lose packets
 
-Release 0.2.0 broke promise 4 while links flapped, and [while the network was split](split-networks.md). [docs/control-plane.md](../docs/control-plane.md#who-takes-over) has the rules
+Release 0.2.0 broke promise 4 while links flapped, and [while the network was split](split-networks.md). [docs/internals/control-plane.md](../docs/internals/control-plane.md#who-takes-over) has the rules
 that replaced its behaviour.
 
 ## Flapping links

@@ -1,7 +1,7 @@
 # Knowing that a node can be reached
 
 Beats show that a node reaches the pool. They say nothing of its advertised address, so a node behind a stopped proxy kept its keys for ever.
-Clients cannot report, so other nodes stand in for them. [The rule](../docs/control-plane.md#nodes-that-cannot-be-reached) is in the manual. These were the choices; the other sides were reasoned through, not built.
+Clients cannot report, so other nodes stand in for them. [The rule](../docs/internals/control-plane.md#nodes-that-cannot-be-reached) is in the manual. These were the choices; the other sides were reasoned through, not built.
 
 - **Who looks.** Heirs already keep channels to the owners that they watch. But a joiner owns nothing, and a node that loses its keys would lose its watchers, be forgotten, and get keys again.
   So witnesses come from a ring by node id, which no move changes. No verdict changes who looks, and a deposed node is no longer believed.

@@ -1,7 +1,7 @@
 # Networks that split
 
 Clients reach both sides of a split, and each home is in reach of some compute node, so promise 4 applies. Releases 0.2.0 and
-0.2.1 broke it. [docs/control-plane.md](../docs/control-plane.md#split-networks) has today's rules, and what still waits.
+0.2.1 broke it. [docs/internals/control-plane.md](../docs/internals/control-plane.md#split-networks) has today's rules, and what still waits.
 
 | Split | 0.2.1: seeds that fail | Now | 0.2.1: real processes | Now |
 |---|---|---|---|---|

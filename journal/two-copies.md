@@ -6,7 +6,7 @@ With one copy, a lost memory machine lost its keys, and one that was merely down
 node that came back on a disk 50 ms old, as its owners died, lost acknowledged keys in 7 tries of 23 while `status` said all was well.
 [old-disks](old-disks.md) had tried to *notice* such a disk, and needs a witness that survives. With one copy there may be none.
 
-The rules (C1 to C13 in [docs/copies.md](../docs/copies.md)) were fixed, and model-checked at small sizes, before any code. This entry is
+The rules (C1 to C13 in [docs/internals/copies.md](../docs/internals/copies.md)) were fixed, and model-checked at small sizes, before any code. This entry is
 about the choices that they left open. The other designs were judged on paper:
 
 | design | why not |

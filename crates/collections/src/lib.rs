@@ -8,7 +8,7 @@
 //! [missing](Error::Missing); the command then gives up, and is run again once the page is loaded. One that can [wait](Pages::wait)
 //! never sees that.
 //!
-//! `docs/collections.md` has the formats, and the rules that comments here cite (T1 and up).
+//! `docs/internals/collections.md` has the formats, and the rules that comments here cite (T1 and up).
 
 mod block;
 mod changes;

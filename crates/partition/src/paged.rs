@@ -1,4 +1,4 @@
-//! Verifying that each large collection has all its pages, and that they keep the rules in `docs/collections.md`.
+//! Verifying that each large collection has all its pages, and that they keep the rules in `docs/internals/collections.md`.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;

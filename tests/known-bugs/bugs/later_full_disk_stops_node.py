@@ -1,4 +1,4 @@
-"""Something else fills the disk under a running memory node, which "does not stop it" (docs/memory-node.md).
+"""Something else fills the disk under a running memory node, which "does not stop it" (docs/internals/memory-node.md).
 Default: XFS, after `cp -a` has put a copy of the stopped node's directory beside it (cp shares the blocks).
 --sparse: ext4, after the directory was moved with `tar --sparse`-like holes (cp --sparse=always).
 --btrfs: nothing but the file system (needs mkfs.btrfs). The control leaves out the copy, or uses ext4. Needs root.

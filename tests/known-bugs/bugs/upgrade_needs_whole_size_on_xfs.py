@@ -1,6 +1,6 @@
 """A 0.2.2 memory node of 1 GiB lies on XFS with 500 MiB free. The changelog says that the upgrade needs up to 64 MiB.
 The control does the same on ext4. OLD_BINARY names a 0.2.2 program; without it, the script makes the files of
-version 1 by docs/memory-node.md. Needs root.
+version 1 by docs/internals/memory-node.md. Needs root.
 """
 
 import os

@@ -1,4 +1,4 @@
-//! The bytes that a partition keeps in the pool. Nothing here does I/O. `docs/partition-format.md` draws them.
+//! The bytes that a partition keeps in the pool. Nothing here does I/O. `docs/internals/partition-format.md` draws them.
 
 pub mod binder;
 pub mod footer;

@@ -84,7 +84,7 @@ impl Drive {
         }
     }
 
-    /// Reads a batch as docs/memory-node.md describes it. Of a placed mutation, the image has all but the front.
+    /// Reads a batch as docs/internals/memory-node.md describes it. Of a placed mutation, the image has all but the front.
     fn show_mutations(&self, batch: &[u8]) {
         let number =
             |at: usize| u32::from_le_bytes(*batch[at..].first_chunk().expect("a whole field")) as usize;
