@@ -36,11 +36,17 @@ def parse() -> argparse.Namespace:
     add = parser.add_argument
     add("hosts", type=Path, help="a file with lines of ROLE HOST; roles: memory, compute, load, operator, valkey")
     add("step", choices=["start", "load", *SCENARIOS, "stop"], help="stop also deletes the data")
-    add("--keys", type=int, default=400_000_000, help="of 1 KB; the same for every step")
+    add("--keys", type=int, default=400_000_000, help="the same for every step, as the next six are")
+    add("--value-size", type=int, default=1000, help="in bytes")
+    add("--pool-ratio", type=float, default=3.0, help="the pool's size over the data's, for both copies")
+    add("--compute-per-host", type=int, default=1, help="compute nodes on each of their hosts")
+    add("--members", type=int, default=1, help="memory nodes on each of theirs")
+    add("--valkey-per-host", type=int, default=1, help="primaries on each Valkey host, which has as many replicas")
+    add("--zones", type=int, help="deal each role's hosts to this many zones in turn (default: each host is one)")
     add("--rate", type=int, help="requests a second (default: 2 million for 400 million keys)")
-    add("--nodes", type=int, help="compute nodes, or Valkey hosts, at the most (default: one a host)")
+    add("--nodes", type=int, help="compute nodes, or Valkey primaries, at the most (default: all)")
     add("--overwrite", type=float, default=1.0, help="load writes random keys this many times their number")
-    add("--member", type=int, default=3, help="the memory node or Valkey host that fails; an evening destroys the next")
+    add("--member", type=int, default=3, help="the memory or Valkey host that fails; an evening destroys the next")
     add("--machines-fail", action="store_true", help="you power off, restart and destroy machines, so kill no process")
     add("--valkey", action="store_true", help="run Valkey Cluster instead of Tenure")
     add("--bench-flags", default="", help="more flags for tenure bench")
@@ -86,9 +92,12 @@ class Part:
         for path in (directory, out):
             path.mkdir(parents=True, exist_ok=True)
         self.machine = machine = Machine(options.host, read_hosts(options.hosts), directory, out, options.secrets)
-        self.system: Tenure | Valkey = Tenure(machine, options.tenure, options.keys, options.port)
+        self.system: Tenure | Valkey = Tenure(
+            machine, options.tenure, options.keys, options.value_size, options.pool_ratio, options.port,
+            options.compute_per_host, options.members, options.zones,
+        )  # fmt: skip
         if options.valkey:
-            self.system = Valkey(machine, options.port)
+            self.system = Valkey(machine, options.port, options.valkey_per_host)
         self.nodes: int = options.nodes or self.system.full_fleet()
 
     def run(self) -> None:
@@ -117,6 +126,7 @@ class Part:
             seeds = ",".join(map(self.system.address, range(SEEDS)))
             command = [options.tenure, "bench", workload, "--address", seeds, "--out", out]
             command += ["--password-file", machine.secrets / "password", "--keys", str(options.keys)]
+            command += ["--value-size", str(options.value_size)]
             generators = len(machine.hosts["load"])
             command += ["--sweep-window", str(SWEEP_WINDOW // generators)]
             command += ["--part", f"{place}/{generators}", *flags, *shlex.split(options.bench_flags)]

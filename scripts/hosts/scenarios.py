@@ -27,7 +27,7 @@ class Event:
 
     second: int
     action: str
-    # Compute nodes or Valkey machines by number; for power-off, destroy and repair, a memory node.
+    # Compute nodes or Valkey's primaries by number; for power-off, destroy and repair, a memory or Valkey host.
     nodes: list[int] = field(default_factory=list)
 
 
@@ -48,7 +48,7 @@ class Scenario:
 class Size:
     nodes: int
     rate: int
-    # The first of the two neighbouring memory nodes that fail.
+    # The first of the two neighbouring memory hosts that fail.
     member: int
     seed: int
 

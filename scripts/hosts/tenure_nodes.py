@@ -1,4 +1,4 @@
-"""One host's share of a Tenure cluster. Compute nodes are dealt to the compute hosts in turn."""
+"""One host's share of a Tenure cluster. Compute nodes are dealt to their hosts in turn, and hosts to zones."""
 
 import json
 import shutil
@@ -11,8 +11,7 @@ from typing import Any
 from machines import Machine, wait_until
 from scenarios import FREEZE, OUTAGE, Event
 
-BYTES_A_KEY = 1014
-POOL_RATIO = 2 * 1.5
+BYTES_A_NAME = 14
 CACHE_SHARE = 0.01
 
 
@@ -21,18 +20,31 @@ class Tenure:
     machine: Machine
     binary: str
     keys: int
-    # Memory nodes listen here, and compute nodes on the ports after it.
+    value_size: int
+    pool_ratio: float
+    # Memory nodes listen from here on, and compute nodes on the ports after theirs.
     port: int
+    compute_per_host: int
+    members: int
+    zones: int | None
+
+    def data(self) -> int:
+        return self.keys * (BYTES_A_NAME + self.value_size)
 
     def full_fleet(self) -> int:
-        return len(self.machine.hosts["compute"])
+        return len(self.machine.hosts["compute"]) * self.compute_per_host
+
+    def zone(self, role: str, host: str) -> str:
+        """With no zones each host is one, so the ring is in the order of the list."""
+        return f"zone-{self.machine.hosts[role].index(host) % self.zones}" if self.zones else host
 
     def address(self, node: int) -> str:
-        turn, place = divmod(node, self.full_fleet())
-        return f"{self.machine.hosts['compute'][place]}:{self.port + 1 + turn}"
+        turn, place = divmod(node, len(self.machine.hosts["compute"]))
+        return f"{self.machine.hosts['compute'][place]}:{self.port + self.members + turn}"
 
     def command(self, subcommand: str, *flags: object) -> list[str]:
-        pool = ",".join(f"{host}:{self.port}" for host in self.machine.hosts["memory"])
+        ports = f"{self.port}-{self.port + self.members - 1}" if self.members > 1 else self.port
+        pool = ",".join(f"{host}:{ports}" for host in self.machine.hosts["memory"])
         flags += ("--secret-file", self.machine.secrets / "secret")
         flags += ("--no-tls",) if subcommand in ("memory", "compute") else ()
         flags += ("--pool", pool) if subcommand != "memory" else ()
@@ -43,18 +55,19 @@ class Tenure:
         self.start_memory()
         self.resize(nodes)
         if self.machine.place("operator") == 0:
-            # Every host is a zone, so the ring is in the order of the list.
-            zones = ",".join(self.machine.hosts["memory"])
+            zones = ",".join(self.zone("memory", host) for host in self.machine.hosts["memory"])
             subprocess.run(self.command("init", "--zones", zones, "--wait", "120s"), check=True)
 
     def start_memory(self) -> None:
         if self.machine.place("memory") is not None:
-            size = int(self.keys * BYTES_A_KEY * POOL_RATIO / len(self.machine.hosts["memory"])) >> 20
+            size = int(self.data() * self.pool_ratio / len(self.machine.hosts["memory"])) >> 20
             flags = ["--listen", f"{self.machine.name}:{self.port}", "--dir", self.machine.directory / "memory"]
+            flags += ["--members", self.members]
             self.machine.start("memory", self.command("memory", *flags, "--size", f"{size}MiB"))
 
     def own(self, nodes: list[int]) -> list[int]:
-        return [node for node in nodes if node % self.full_fleet() == self.machine.place("compute")]
+        hosts = len(self.machine.hosts["compute"])
+        return [node for node in nodes if node % hosts == self.machine.place("compute")]
 
     def resize(self, nodes: int) -> None:
         for name in self.machine.running():
@@ -67,9 +80,10 @@ class Tenure:
         is_member = event.nodes == [machine.place("memory")]
         match event.action:
             case "join":
-                cache = int(self.keys * BYTES_A_KEY * CACHE_SHARE / self.full_fleet())
+                cache = int(self.data() * CACHE_SHARE / self.full_fleet())
                 for node in self.own(event.nodes):
                     flags = ["--listen", self.address(node), "--cache", cache, "--log-format", "json"]
+                    flags += ["--zone", self.zone("compute", machine.name)] if self.zones else []
                     machine.start(f"compute-{node}", self.command("compute", *flags))
             case "leave" | "kill":
                 for node in self.own(event.nodes):
@@ -88,8 +102,10 @@ class Tenure:
                 shutil.rmtree(machine.directory / "memory")
             case "repair" if machine.place("operator") == 0:
                 # One that still answers would be drained instead.
-                wait_until("it is down", lambda: event.nodes[0] in self.members_down())
-                machine.start("repair", self.command("repair", "--lost", *event.nodes, "--wait", "1s"))
+                lost = range(event.nodes[0] * self.members, (event.nodes[0] + 1) * self.members)
+                wait_until("it is down", lambda: set(lost) <= set(self.members_down()))
+                host = machine.hosts["memory"][event.nodes[0]]
+                machine.start("repair", self.command("repair", "--lost", host, "--wait", "1s"))
 
     def status(self) -> Any:
         status = subprocess.run(self.command("status", "--json"), capture_output=True, check=False)
