@@ -99,19 +99,20 @@ def print_usage(run: Any, usage: dict[str, dict[int, Any]]) -> None:
 def show(out: Path, name: str, tenure: str, clock_skew: str = "50ms") -> bool:
     """Returns whether every answer was right."""
     parts = sorted(out.rglob(f"{name}/part-*.json.gz"))
-    merged = out / name
-    merge = subprocess.run([tenure, "bench", "merge", "--clock-skew", clock_skew, "--out", merged, *parts], check=False)
-    if not (merged / "timeline.json").exists():
+    merge: list[str | Path] = [tenure, "bench", "merge", "--clock-skew", clock_skew, "--out", out / name, *parts]
+    # A lone generator leaves no part. It makes the timeline and the check itself, and fails its host's step.
+    is_correct = not parts or subprocess.run(merge, check=False).returncode == 0
+    if (timeline := next(out.rglob(f"{name}/timeline.json"), None)) is None:
         return False
     description = next(out.rglob(f"{name}/run.json"))
     run = json.loads(description.read_text())
-    print_events(run, json.loads((merged / "timeline.json").read_text())["seconds"], read_takeovers(out))
+    print_events(run, json.loads(timeline.read_text())["seconds"], read_takeovers(out))
     print_usage(run, {path.parents[1].name: readings(path) for path in out.rglob(f"{name}/usage.jsonl")})
     print()
     health = readings(description.with_name("health.jsonl"))
     for _, alike in groupby(health.items(), lambda reading: [bool(value) for value in reading[1].values()]):
         print("status from {} s: {}".format(*next(alike)))
-    return merge.returncode == 0
+    return is_correct
 
 
 if __name__ == "__main__":
