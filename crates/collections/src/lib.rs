@@ -37,7 +37,7 @@ pub use head::{Extent, VERSION, extent_of};
 pub use pages::{Inline, Memo, Misses, PageId, Pages};
 pub use scan::{member_of, scattered};
 pub use shape::Shape;
-pub use verify::Census;
+pub use verify::{Census, Verification};
 
 /// A map's number in its collection, below [`MAPS`]. The numbers are stored.
 pub type Map = u8;

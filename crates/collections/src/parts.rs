@@ -5,6 +5,8 @@
 
 use std::iter;
 
+use itertools::Itertools;
+
 use crate::block::{Builder, Effect, Entry, Key};
 use crate::head::{self, Counts, total};
 use crate::{Collection, Cursor, Direction, Error, MAPS, Map, Result};
@@ -17,13 +19,19 @@ impl Collection<'_> {
 
     /// At least one. Each ends with the entry that takes it to `bytes`.
     pub fn parts(&self, bytes: usize) -> impl Iterator<Item = Result<Vec<u8>>> {
-        let entries_of = move |map: Map| {
-            let (start, end) = (Key { map, bytes: &[] }, Key { map: map + 1, bytes: &[] });
-            Cursor::new(self, start, end, Direction::Up).exactly(self.len(map)).map(move |pair| {
-                pair.map(|(bytes, value)| Entry { key: Key { map, bytes }, effect: Effect::default(), value })
-            })
-        };
-        let (mut entries, mut is_first) = ((0..MAPS as Map).flat_map(entries_of).peekable(), true);
+        self.parts_with(&[], bytes)
+    }
+
+    /// The same, as if it had the others' entries too. No two have the same key.
+    pub fn parts_with<'s>(
+        &'s self,
+        others: &'s [Collection<'s>],
+        bytes: usize,
+    ) -> impl Iterator<Item = Result<Vec<u8>>> {
+        let key_of = |entry: &Result<Entry<'s>>| entry.ok().map(|entry| entry.key);
+        let all = others.iter().chain([self]).map(Collection::all_entries);
+        let mut entries = all.kmerge_by(move |one, other| key_of(one) < key_of(other)).peekable();
+        let mut is_first = true;
         iter::from_fn(move || {
             (std::mem::take(&mut is_first) || entries.peek().is_some()).then(|| {
                 let (mut taken, mut counts, mut length) = (Vec::new(), Counts::default(), 0);
@@ -37,6 +45,17 @@ impl Collection<'_> {
                 Ok(part.finish())
             })
         })
+    }
+
+    fn all_entries(&self) -> impl Iterator<Item = Result<Entry<'_>>> {
+        let entries_of = move |map: Map| {
+            let (start, end) = (Key { map, bytes: &[] }, Key { map: map + 1, bytes: &[] });
+            Cursor::new(self, start, end, Direction::Up).exactly(self.len(map)).map(move |pair| {
+                pair.map(|(bytes, value)| Entry { key: Key { map, bytes }, effect: Effect::default(), value })
+            })
+        };
+        // A cursor is large, and merging moves it about.
+        Box::new((0..MAPS as Map).flat_map(entries_of))
     }
 
     /// All of it as one part.

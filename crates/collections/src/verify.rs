@@ -2,15 +2,21 @@
 
 use std::collections::BTreeSet;
 
-use crate::block::{Block, Entry};
-use crate::head::total;
-use crate::link::Link;
+use itertools::Itertools;
+
+use crate::block::{Block, Entry, encode};
+use crate::changes::{OwnedKey, borrowed, owned};
+use crate::head::{Head, total};
+use crate::link::{Link, Root};
 use crate::merge::combine;
 use crate::numbers::FreeList;
-use crate::pages::Misses;
+use crate::pages::gather;
 use crate::run::{Run, prints_of};
 use crate::tree::{Span, Tree, link_of};
-use crate::{Collection, Error, Inline, MAPS, Pages, Result, varint};
+use crate::{Collection, Error, Extent, Inline, MAPS, Pages, Result, varint};
+
+/// Nodes, each with its runs, or values.
+const READ_AT_ONCE: usize = 64;
 
 /// What a sound collection is made of.
 #[derive(Debug, Default)]
@@ -35,31 +41,35 @@ impl Collection<'_> {
 
     /// Reads every page.
     pub fn verify(head: &[u8], pages: &dyn Pages) -> Result<Census> {
-        let collection = Collection::open(head, pages)?;
-        let (head, tree) = (collection.head, collection.tree());
-        let mut walk = Walk { tree, census: Census::default(), counts: [0; MAPS] };
-        // First, since each of its pages is missed in a round of its own.
-        let mut list = head.paging.map_or(Ok(FreeList::default()), |paging| FreeList::decode(paging.free))?;
-        let mut free = Vec::new();
-        while let Some(next) = list.next {
-            free.append(&mut list.numbers);
-            list = FreeList::decode(walk.claim(next)?)?;
-        }
-        let changes = sorted(head.block, Span::default())?;
-        match tree.root()? {
-            None => walk.count(&changes)?,
-            Some(root) => {
-                walk.census.levels = root.height + 1;
-                walk.node(&root.link, root.height, Span::default(), &changes)?;
-            }
-        }
-        require(walk.counts == head.counts.map(u64::from) && total(&head.counts) <= u32::MAX.into())?;
-        let Some(paging) = head.paging else { return Ok(walk.census) };
-        let mut numbers = [free, list.numbers, walk.census.pages.iter().copied().collect()].concat();
-        numbers.sort_unstable();
-        require(numbers.into_iter().eq(0..paging.extent.bound))?;
-        Ok(walk.census)
+        let mut verification = Verification::of(head)?;
+        while !verification.advance(pages)? {}
+        Ok(verification.census)
     }
+}
+
+/// A walk of one collection that needs only a few pages at a time.
+pub struct Verification {
+    extent: Option<Extent>,
+    /// What the head counts, less what has been found.
+    unfound: [i64; MAPS],
+    /// The last is next, so the walk is depth first, and they stay few.
+    unread: Vec<Unread>,
+    free: Vec<u32>,
+    census: Census,
+}
+
+enum Unread {
+    FreeList(u32),
+    Value(u32),
+    Node(Box<Node>),
+}
+
+struct Node {
+    link: Link,
+    height: u8,
+    span: [Option<OwnedKey>; 2],
+    /// A block of the changes for its span that wait in its ancestors.
+    above: Vec<u8>,
 }
 
 fn require(holds: bool) -> Result<()> {
@@ -75,61 +85,109 @@ fn sorted<'a>(block: Block<'a>, span: Span<'_>) -> Result<Vec<Entry<'a>>> {
     Ok(entries)
 }
 
-struct Walk<'a> {
-    tree: Tree<'a>,
-    census: Census,
-    counts: [u64; MAPS],
-}
+impl Verification {
+    pub fn of(head: &[u8]) -> Result<Verification> {
+        let Head { paging, counts, block, .. } = Head::decode(head)?;
+        require(total(&counts) <= u32::MAX.into())?;
+        let (extent, unfound) = (paging.map(|paging| paging.extent), counts.map(i64::from));
+        let mut walk =
+            Verification { extent, unfound, unread: Vec::new(), free: Vec::new(), census: Census::default() };
+        paging.map(|paging| walk.free_list(paging.free)).transpose()?;
+        let changes = sorted(block, Span::default())?;
+        match Root::decode(paging.map_or(&[], |paging| paging.root))? {
+            None => walk.count(&changes)?,
+            Some(Root { height, link }) => {
+                walk.census.levels = height + 1;
+                walk.find_node(link, height, Span::default(), &changes);
+            }
+        }
+        Ok(walk)
+    }
 
-impl<'a> Walk<'a> {
-    fn claim(&mut self, number: u32) -> Result<&'a [u8]> {
+    /// Goes a little further, and returns whether all is now verified. After [`Error::Missing`] it can go on.
+    pub fn advance(&mut self, pages: &dyn Pages) -> Result<bool> {
+        let Extent { collection, bound } = self.extent.unwrap_or(Extent { collection: 0, bound: 0 });
+        if self.unread.is_empty() {
+            self.free.sort_unstable();
+            let numbers = self.free.iter().merge(&self.census.pages).copied();
+            return require(self.unfound == [0; MAPS] && numbers.eq(0..bound)).map(|()| true);
+        }
+        let tree = Tree { pages, collection, root: &[], is_patient: false };
+        let first = self.unread.len().saturating_sub(READ_AT_ONCE);
+        gather(pages, |misses| {
+            self.unread[first..].iter().try_for_each(|unread| match unread {
+                Unread::FreeList(page) | Unread::Value(page) => misses.note(tree.page(*page)).map(drop),
+                Unread::Node(node) => misses.note(tree.open(&node.link, |_| Ok(()))).map(drop),
+            })
+        })?;
+        for unread in self.unread.split_off(first) {
+            match unread {
+                Unread::FreeList(page) => self.claim(tree, page).and_then(|page| self.free_list(page))?,
+                Unread::Value(page) => self.claim(tree, page).map(drop)?,
+                Unread::Node(node) => self.node(tree, &node)?,
+            }
+        }
+        Ok(false)
+    }
+
+    fn claim<'a>(&mut self, tree: Tree<'a>, number: u32) -> Result<&'a [u8]> {
         require(self.census.pages.insert(number))?;
-        self.tree.page(number).inspect(|page| self.census.page_bytes += page.len() as u64)
+        tree.page(number).inspect(|page| self.census.page_bytes += page.len() as u64)
+    }
+
+    fn free_list(&mut self, bytes: &[u8]) -> Result<()> {
+        let mut list = FreeList::decode(bytes)?;
+        self.free.append(&mut list.numbers);
+        self.unread.extend(list.next.map(Unread::FreeList));
+        Ok(())
     }
 
     /// These are all the keys of some span.
-    fn count(&mut self, entries: &[Entry<'a>]) -> Result<()> {
-        let mut misses = Misses::default();
+    fn count(&mut self, entries: &[Entry<'_>]) -> Result<()> {
         for entry in entries {
             require(entry.effect.added() == 1)?;
-            self.counts[usize::from(entry.key.map)] += 1;
-            entry.page()?.map(|page| misses.note(self.claim(page))).transpose()?;
+            self.unfound[usize::from(entry.key.map)] -= 1;
+            self.unread.extend(entry.page()?.map(Unread::Value));
         }
-        misses.end()
+        Ok(())
     }
 
-    /// `above`: the changes for its span that wait in its ancestors.
-    fn node(&mut self, link: &Link, height: u8, span: Span<'a>, above: &[Entry<'a>]) -> Result<()> {
+    fn find_node(&mut self, link: Link, height: u8, span: Span<'_>, above: &[Entry<'_>]) {
+        let span = [span.start, span.end].map(|key| key.map(owned));
+        self.unread.push(Unread::Node(Box::new(Node { link, height, span, above: encode(above) })));
+    }
+
+    fn node(&mut self, tree: Tree<'_>, Node { link, height, span, above }: &Node) -> Result<()> {
+        let [start, end] = span.each_ref().map(|key| key.as_ref().map(borrowed));
+        let (span, above) = (Span { start, end }, Block::open(above)?.all().collect::<Result<Vec<_>>>()?);
         let (mut blocks, mut directory, mut count) = (Vec::new(), Vec::new(), 0);
-        let node = self.tree.open(link, |run| {
+        let node = tree.open(link, |run| {
             varint::put_slice(&mut directory, &Vec::from_iter(prints_of(&sorted(run, span)?)));
             count += run.added(run.len())?;
             blocks.push(run);
             Ok(())
         })?;
         if let Some(&newest) = link.runs.first() {
-            require(Run::open(self.tree.page(newest)?)?.directory == directory)?;
+            require(Run::open(tree.page(newest)?)?.directory == directory)?;
         }
-        link.runs.iter().chain([&link.page]).try_for_each(|&page| self.claim(page).map(drop))?;
+        link.runs.iter().chain([&link.page]).try_for_each(|&page| self.claim(tree, page).map(drop))?;
         self.census.most_runs = self.census.most_runs.max(link.runs.len());
-        blocks.extend((height == 0).then_some(node));
-        let entries = combine(blocks.into_iter().rev(), above)?;
-        if height == 0 {
+        blocks.extend((*height == 0).then_some(node));
+        let entries = combine(blocks.into_iter().rev(), &above)?;
+        if *height == 0 {
             let keys = sorted(node, span)?.len();
             require(node.added(keys)? == keys as i64 && count + keys as i64 == link.count.into())?;
             return self.count(&entries);
         }
-        let (mut entries, mut misses) = (&entries[..], Misses::default());
+        let mut entries = &entries[..];
         for index in 0..node.len() {
             let (child, mut within) = (link_of(&node, index)?, span);
             within.narrow(&node, index)?;
             require(within.end.is_none_or(|end| within.start < Some(end)))?;
             let share = entries.partition_point(|entry| within.end.is_none_or(|end| entry.key < end));
-            let share = entries.split_off(..share).expect("it is within them");
-            misses.note(self.node(&child, height - 1, within, share))?;
             count += i64::from(child.count);
+            self.find_node(child, height - 1, within, entries.split_off(..share).expect("it is within them"));
         }
-        require(count == link.count.into())?;
-        misses.end()
+        require(count == link.count.into())
     }
 }

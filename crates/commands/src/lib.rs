@@ -44,7 +44,7 @@ pub use double::double_text;
 pub use events::{Events, key_of_events};
 pub use exported::rebuild;
 pub use glob::{Pattern, PatternTooLong};
-pub use imported::{encode_hash, encode_whole, whole_read};
+pub use imported::{Unparsed, encode_hash, encode_whole, whole_read};
 pub use keyed::hash::Field;
 pub use keyed::hash::mapped::has_expired_fields;
 pub use keyspace::{Entry, Keyspace};

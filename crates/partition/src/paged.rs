@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
-use tenure_collections::{Collection, PageId, Pages, extent_of};
+use tenure_collections::{PageId, Pages, Verification, extent_of};
 use tenure_pool::{Lane, PartitionId};
 
 use crate::format::place::Location;
@@ -15,7 +15,6 @@ use crate::index::{Order, Verdict, judge};
 use crate::segments::Segments;
 use crate::{Error, Value};
 
-/// Each is held in memory whole.
 const COLLECTIONS_AT_ONCE: usize = 8;
 const PAGES_AT_ONCE: usize = 256;
 
@@ -78,11 +77,13 @@ impl<F: Fn(u32) -> Vec<Location>> Verifier<'_, F> {
         let Some((extent, head)) = value.and_then(|head| Some((extent_of(&head.bytes)?, head.bytes))) else {
             return Ok(None);
         };
-        let mut loaded = Loaded::default();
+        let (mut loaded, mut verification) = (Loaded::default(), Verification::of(&head));
         let is_whole = loop {
-            match Collection::verify(&head, &loaded) {
+            let Ok(verification) = &mut verification else { break false };
+            match verification.advance(&loaded) {
+                Ok(false) => loaded.pages.clear(),
                 Err(tenure_collections::Error::Missing) => {}
-                census => break census.is_ok(),
+                ending => break ending.is_ok(),
             }
             for ids in Vec::from_iter(loaded.missed.take()).chunks(PAGES_AT_ONCE) {
                 let pages = self.get(&Vec::from_iter(ids.iter().map(PageId::key)), true).await?;

@@ -11,7 +11,6 @@
 //! A checksum is the CRC-64/NVME of everything before it in the file but the other checksums, so a block that
 //! is changed, lost, repeated or moved is noticed, and the empty block shows that the file is whole.
 
-use std::env;
 use std::io::{self, Read, Write};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -110,13 +109,9 @@ impl<R: Read> Reader<R> {
     /// The next block's records, and those of the blocks that its last value goes on in.
     fn batch(&mut self) -> Result<Option<Vec<Record>>> {
         let Some(mut records) = self.block()? else { return Ok(None) };
-        let (directory, mut begun) = (env::temp_dir(), None);
-        let no_room = || format!("cannot keep a large value in {}; set TMPDIR", directory.display());
+        let mut begun = None;
         while let Some(piece) = records.pop_if(|last| last.kind & CONTINUES != 0) {
-            begun
-                .get_or_insert_with(|| spill::create_in(&directory))
-                .write_all(&piece.value)
-                .with_context(no_room)?;
+            begun.get_or_insert_with(spill::create).write_all(&piece.value).with_context(spill::no_room)?;
             let mut more = self.block()?.unwrap_or_default();
             let next = more.first_mut().filter(|next| next.key == piece.key);
             let next = next.with_context(|| format!("a value breaks off before byte {}", self.offset))?;
@@ -124,7 +119,7 @@ impl<R: Read> Reader<R> {
                 next.value = whole
                     .write_all(&next.value)
                     .and_then(|()| spill::contents(whole))
-                    .with_context(no_room)?;
+                    .with_context(spill::no_room)?;
             }
             records.append(&mut more);
         }

@@ -56,7 +56,7 @@ impl<'a> Assembly<'a> {
         Ok(self.heads.into_iter().map(move |head| {
             let bundle = || {
                 Collection::verify(&head.value, &pages)?;
-                parts::bundle(&Collection::open(&head.value, &pages)?, self.directory)
+                parts::bundle(&[Collection::open(&head.value, &pages)?], self.directory)
             };
             let value = bundle().with_context(|| format!("cannot save \"{}\"", head.key.escape_ascii()))?;
             Ok(Record { value, ..head })

@@ -6,10 +6,12 @@ use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use bytes::BytesMut;
+use bytes::{Buf, Bytes, BytesMut};
 use tenure_host::TLS_REQUIRED;
-use tenure_resp::{ReplyParser, Value, write_request};
+use tenure_resp::{Element, ReplyParser, Value, write_request};
 use tenure_tls::{Trust, Wire};
+
+use crate::spill;
 
 /// Longer than a node may hold a request for a key that is moving.
 const TIMEOUT: Duration = Duration::from_secs(6);
@@ -98,20 +100,50 @@ impl Connection {
     pub fn receive(&mut self) -> Result<Value> {
         self.flush()?;
         loop {
-            let context = || format!("no answer from {}", self.address);
             if self.input.starts_with(TLS_REQUIRED.as_bytes()) {
                 bail!("{} requires TLS; give --tls-ca", self.address);
             }
-            if let Some(value) = self.parser.parse(&mut self.input).with_context(context)? {
+            if let Some(value) = self.parser.parse(&mut self.input).with_context(|| self.no_answer())? {
                 return Ok(value);
             }
-            match self.stream.read(&mut self.chunk) {
-                Ok(0) => bail!(Disconnected(format!("{} closed the connection", self.address))),
-                Ok(received) => self.input.extend_from_slice(&self.chunk[..received]),
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error).context(Disconnected(context())),
-            }
+            self.read_more()?;
         }
+    }
+
+    /// The next reply as it was sent, in RESP2. A long one is kept in a file.
+    pub fn receive_unparsed(&mut self) -> Result<Bytes> {
+        self.flush()?;
+        let (mut reply, mut elements_left) = (spill::create(), 1);
+        loop {
+            let mut rest = &self.input[..];
+            while elements_left > 0
+                && let Some((element, after)) = Element::parse(rest).with_context(|| self.no_answer())?
+            {
+                let more = if let Element::Array(count) = element { count } else { 0 };
+                (elements_left, rest) = (elements_left - 1 + more, after);
+            }
+            let taken = self.input.len() - rest.len();
+            reply.write_all(&self.input[..taken]).with_context(spill::no_room)?;
+            self.input.advance(taken);
+            if elements_left == 0 {
+                return spill::contents(reply).with_context(spill::no_room);
+            }
+            self.read_more()?;
+        }
+    }
+
+    fn read_more(&mut self) -> Result<()> {
+        match self.stream.read(&mut self.chunk) {
+            Ok(0) => bail!(Disconnected(format!("{} closed the connection", self.address))),
+            Ok(received) => self.input.extend_from_slice(&self.chunk[..received]),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error).context(Disconnected(self.no_answer())),
+        }
+        Ok(())
+    }
+
+    fn no_answer(&self) -> String {
+        format!("no answer from {}", self.address)
     }
 
     /// Runs one command, which must succeed.

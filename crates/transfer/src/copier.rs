@@ -9,6 +9,7 @@ use bytes::Bytes;
 use tenure_commands::STREAM;
 
 use crate::cluster::{Cluster, PATIENCE};
+use crate::deadlines::Lag;
 use crate::destination::Loader;
 use crate::listing::{Job, list_ahead};
 use crate::node::Node;
@@ -66,12 +67,12 @@ impl Copier {
     fn read(&mut self, node: usize, keys: &[Bytes]) -> Result<Batch> {
         let began = Instant::now();
         loop {
-            let (mut batch, time) = self.nodes[node].using(|source| {
+            let (batch, time) = self.nodes[node].using(|source| {
                 let batch = source.read(keys)?;
                 source.time_of(&batch).map(|time| (batch, time))
             })?;
-            if time.map_or(Ok(true), |time| time.translate(batch.deadlines(), &mut self.cluster))? {
-                return Ok(batch.encoded());
+            if let Some(lag) = time.map_or(Ok(Some(Lag::default())), |time| time.lag(&mut self.cluster))? {
+                return batch.translated(lag);
             }
             ensure!(
                 began.elapsed() < PATIENCE,

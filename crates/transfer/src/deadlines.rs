@@ -16,22 +16,24 @@ pub(crate) struct SourceTime {
     pub asked: Instant,
 }
 
+/// How far the source's clock is behind the cluster's, in milliseconds.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Lag(i64);
+
 impl SourceTime {
-    /// Leaves each key and field the time that it had left at the source. False if the two clocks were read too far apart.
-    pub fn translate<'a>(
-        &self,
-        deadlines: impl Iterator<Item = &'a mut u64>,
-        cluster: &mut Cluster,
-    ) -> Result<bool> {
+    /// `None` if the two clocks were read too far apart.
+    pub fn lag(&self, cluster: &mut Cluster) -> Result<Option<Lag>> {
         let lag_ms = time_of(cluster)? - self.unix_ms;
         let apart_ms = self.asked.elapsed().as_millis() as i64;
-        if apart_ms > AGREEMENT_MS {
-            return Ok(false);
-        }
-        if !(-AGREEMENT_MS..=AGREEMENT_MS + apart_ms).contains(&lag_ms) {
-            deadlines.for_each(|ms| *ms = (*ms as i64).saturating_add(lag_ms).max(1) as u64);
-        }
-        Ok(true)
+        let agree = (-AGREEMENT_MS..=AGREEMENT_MS + apart_ms).contains(&lag_ms);
+        Ok((apart_ms <= AGREEMENT_MS).then_some(Lag(if agree { 0 } else { lag_ms })))
+    }
+}
+
+impl Lag {
+    /// Leaves a key or field the time that it had left at the source. A deadline of 0 means none.
+    pub fn translate(self, deadline_ms: u64) -> u64 {
+        if deadline_ms == 0 { 0 } else { (deadline_ms as i64).saturating_add(self.0).max(1) as u64 }
     }
 }
 

@@ -28,6 +28,7 @@ pub mod restore;
 mod slot_map;
 mod snapshot;
 mod source;
+mod source_hash;
 mod spill;
 mod standby;
 mod unnamed_file;

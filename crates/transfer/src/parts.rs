@@ -5,14 +5,16 @@
 //!
 //! A record holds it as one head of any length, or as a *bundle*: the byte 4, and each part after its length (u32).
 
+use std::env;
 use std::hash::{BuildHasher, RandomState};
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::{Buf, Bytes};
+use tempfile::SpooledTempFile;
 use tenure_collections::{Collection, Inline, VERSION};
 use tenure_commands::STRING;
 use tenure_resp::{Value, key_slot};
@@ -31,9 +33,44 @@ const PART_BYTES: usize = 128 << 10;
 const STAGING_LIFE: Duration = Duration::from_secs(300);
 const NO_PAGES: Inline = Inline { max_record_bytes: usize::MAX };
 
-/// The value for a record of this collection. A long one is kept in `directory`.
-pub(crate) fn bundle(collection: &Collection<'_>, directory: &Path) -> Result<Bytes> {
-    let mut parts = collection.parts(PART_BYTES).peekable();
+/// The [sheaves](tenure_commands::encode_whole) of one collection.
+pub(crate) struct Sheaves {
+    file: SpooledTempFile,
+    lengths: Vec<usize>,
+    written: io::Result<()>,
+}
+
+impl Sheaves {
+    /// What `encode` returns, and the value for a record of the sheaves that it emits.
+    pub fn gather<T>(encode: impl FnOnce(&mut dyn FnMut(&[u8])) -> Option<T>) -> Result<Option<(T, Bytes)>> {
+        let mut sheaves = Sheaves { file: spill::create(), lengths: Vec::new(), written: Ok(()) };
+        let Some(encoded) = encode(&mut |sheaf| sheaves.add(sheaf)) else { return Ok(None) };
+        Ok(Some((encoded, sheaves.merge().with_context(spill::no_room)?)))
+    }
+
+    fn add(&mut self, sheaf: &[u8]) {
+        self.lengths.push(sheaf.len());
+        if self.written.is_ok() {
+            self.written = self.file.write_all(sheaf);
+        }
+    }
+
+    fn merge(self) -> Result<Bytes> {
+        let mut bytes = self.written.and_then(|()| spill::contents(self.file))?;
+        if self.lengths.len() == 1 {
+            return Ok(bytes);
+        }
+        let heads = Vec::from_iter(self.lengths.iter().map(|&length| bytes.split_to(length)));
+        let sheaves =
+            heads.iter().map(|head| Collection::open(head, &NO_PAGES)).collect::<Result<Vec<_>, _>>()?;
+        bundle(&sheaves, &env::temp_dir())
+    }
+}
+
+/// The value for a record with the entries of all these, and the last one's own bytes. A long one is kept in `directory`.
+pub(crate) fn bundle(collections: &[Collection<'_>], directory: &Path) -> Result<Bytes> {
+    let (last, others) = collections.split_last().expect("there is at least one");
+    let mut parts = last.parts_with(others, PART_BYTES).peekable();
     let first = parts.next().expect("there is at least one")?;
     if parts.peek().is_none() {
         return Ok(first.into());

@@ -1,16 +1,20 @@
 //! Reading one Redis or Valkey server. Nothing here writes to it.
 
 use std::collections::{BinaryHeap, HashSet};
+use std::io::Write;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
-use tenure_commands::{Field, HASH, STREAM, STRING, encode_hash, encode_whole, type_named, whole_read};
-use tenure_resp::{Value, key_slot};
+use tenure_commands::{HASH, STREAM, STRING, Unparsed, encode_whole, type_named, whole_read};
+use tenure_resp::{Element, Value, key_slot};
 
 use crate::connection::{Connection, Endpoint, printable};
-use crate::deadlines::SourceTime;
+use crate::deadlines::{Lag, SourceTime};
+use crate::parts::Sheaves;
 use crate::record::{Omission, Record};
+use crate::source_hash::SourceHash;
+use crate::spill;
 use crate::wholeness::DataSet;
 
 const SCAN_KEYS: &str = "1000";
@@ -20,6 +24,8 @@ const RELATIVE_ORIGIN_MS: u64 = 1;
 const CONFIRMATION_PAUSE: Duration = Duration::from_millis(100);
 const TYPE_CHANGED: &str = "its type changed while it was read";
 const HASH_ATTEMPTS: usize = 4;
+/// In one `HPEXPIRETIME`.
+const FIELDS_AT_ONCE: usize = 4096;
 /// What `HPEXPIRETIME` answers for a field that exists and has no deadline.
 const LASTING: i64 = -1;
 
@@ -35,17 +41,8 @@ pub(crate) struct Source {
 #[derive(Default)]
 pub(crate) struct Batch {
     pub records: Vec<Record>,
-    /// They become records once their fields' deadlines are in the cluster's time.
-    hashes: Vec<Hash>,
+    hashes: Vec<SourceHash>,
     pub omissions: Vec<Omission>,
-}
-
-/// A deadline of 0 means none.
-struct Hash {
-    key: Bytes,
-    deadline_ms: u64,
-    /// Names, values and deadlines.
-    fields: Vec<(Bytes, Bytes, u64)>,
 }
 
 impl Source {
@@ -119,10 +116,11 @@ impl Source {
         for (keys, (deadlines, reply)) in
             groups.iter().zip(self.with_deadlines(&groups, |group| naming(b"MGET", groups[group]))?)
         {
-            let values = reply.as_array().filter(|values| values.len() == keys.len());
+            let values =
+                Unparsed(&reply).items().map(Vec::from_iter).filter(|values| values.len() == keys.len());
             let values = values.context("the reply to MGET is malformed")?;
             for ((key, deadline), value) in keys.iter().cloned().zip(deadlines).zip(values) {
-                match (deadline, value.as_bytes().cloned()) {
+                match (deadline, value.bytes().map(|value| reply.slice_ref(value))) {
                     (Some(deadline_ms), Some(value)) => {
                         batch.records.push(Record { key, kind: STRING, deadline_ms, value })
                     }
@@ -147,8 +145,7 @@ impl Source {
     pub fn time_of(&mut self, batch: &Batch) -> Result<Option<SourceTime>> {
         let records = batch.records.iter().map(|record| (record.deadline_ms, &record.key, None));
         let hashes = batch.hashes.iter().flat_map(|hash| {
-            let fields =
-                hash.fields.iter().map(|(name, _, deadline_ms)| (*deadline_ms, &hash.key, Some(name)));
+            let fields = hash.latest_fields().map(|(deadline_ms, name)| (deadline_ms, &hash.key, Some(name)));
             fields.chain([(hash.deadline_ms, &hash.key, None)])
         });
         let mut expiring =
@@ -201,9 +198,9 @@ impl Source {
         let replies = self.with_deadlines(&groups, |group| whole_read(keys[group].1, &keys[group].0))?;
         for ((key, kind), (deadlines, reply)) in keys.iter().cloned().zip(replies) {
             let Some(deadline_ms) = deadlines[0] else { continue };
-            match (&reply, encode_whole(kind, &reply)) {
-                (_, Some(value)) => batch.records.push(Record { key, kind, deadline_ms, value }),
-                (Value::Error(text), _) if text.starts_with(b"WRONGTYPE") => batch.omit(key, TYPE_CHANGED),
+            match Sheaves::gather(|emit| encode_whole(kind, Unparsed(&reply), emit))? {
+                Some(((), value)) => batch.records.push(Record { key, kind, deadline_ms, value }),
+                _ if reply.starts_with(b"-WRONGTYPE") => batch.omit(key, TYPE_CHANGED),
                 _ if kind == STREAM => {
                     batch.omit(key, "the source cannot describe a whole stream, as Redis 6 can")
                 }
@@ -219,57 +216,65 @@ impl Source {
         let mut hashes = Vec::new();
         let groups: Vec<_> = keys.chunks(1).collect();
         for (key, (deadlines, reply)) in
-            keys.iter().cloned().zip(self.with_deadlines(&groups, |group| naming(b"HGETALL", groups[group]))?)
+            keys.iter().cloned().zip(self.with_deadlines(&groups, |group| whole_read(HASH, &keys[group]))?)
         {
             let Some(deadline_ms) = deadlines[0] else { continue };
-            let Some(items) = reply.as_array() else {
+            if reply.starts_with(b"-WRONGTYPE") {
                 batch.omit(key, TYPE_CHANGED);
                 continue;
-            };
-            // All its fields have expired, and the source has yet to remove it.
-            if items.is_empty() {
-                continue;
             }
-            let fields = items
-                .chunks(2)
-                .map(|pair| Some((pair[0].as_bytes()?.clone(), pair.get(1)?.as_bytes()?.clone(), 0)));
-            let fields: Vec<_> =
-                fields.collect::<Option<_>>().context("the reply to HGETALL is malformed")?;
-            if self.has_field_deadlines {
-                let count = fields.len().to_string();
-                let head = [b"HPEXPIRETIME", &key[..], b"FIELDS", count.as_bytes()];
-                self.connection.queue(&Vec::from_iter(
-                    head.into_iter().chain(fields.iter().map(|(name, ..)| &name[..])),
-                ));
+            let hash =
+                SourceHash::new(key, deadline_ms, reply).context("the reply to HGETALL is malformed")?;
+            // Otherwise all its fields have expired, and the source has yet to remove it.
+            if hash.fields().next().is_some() {
+                hashes.push(hash);
             }
-            hashes.push(Hash { key, deadline_ms, fields });
         }
         if !self.has_field_deadlines {
             batch.hashes.append(&mut hashes);
         }
+        let questions = hashes.iter().map(|hash| self.ask_for_deadlines(hash)).collect::<Result<Vec<_>>>()?;
         let mut changed = Vec::new();
-        for mut hash in hashes {
-            let reply = self.receive()?;
-            let deadlines = reply
-                .as_array()
-                .unwrap_or_default()
-                .iter()
-                .map_while(|ms| ms.as_integer().filter(|&ms| ms >= LASTING));
-            let known =
-                hash.fields.iter_mut().zip(deadlines).map(|(field, ms)| field.2 = ms.max(0) as u64).count();
-            if known == hash.fields.len() { batch.hashes.push(hash) } else { changed.push(hash.key) }
+        for (mut hash, counts) in hashes.into_iter().zip(questions) {
+            let (mut deadlines, mut is_whole) = (spill::create(), true);
+            for count in counts {
+                let reply = self.receive()?;
+                let known = reply.as_array().unwrap_or_default().iter();
+                let known = known.map_while(|ms| ms.as_integer().filter(|&ms| ms >= LASTING));
+                let known = Vec::from_iter(known.map(|ms| ms.max(0).to_le_bytes()));
+                is_whole &= known.len() == count;
+                deadlines.write_all(known.as_flattened()).with_context(spill::no_room)?;
+            }
+            hash.field_deadlines = spill::contents(deadlines).with_context(spill::no_room)?;
+            if is_whole { batch.hashes.push(hash) } else { changed.push(hash.key) }
         }
         Ok(changed)
     }
 
+    /// Returns how many fields each question names.
+    fn ask_for_deadlines(&mut self, hash: &SourceHash) -> Result<Vec<usize>> {
+        let (mut names, mut counts) = (hash.fields().map(|(name, ..)| name).peekable(), Vec::new());
+        loop {
+            let some = Vec::from_iter(names.by_ref().take(FIELDS_AT_ONCE));
+            let count = some.len().to_string();
+            self.connection
+                .queue(&[&[b"HPEXPIRETIME", &hash.key[..], b"FIELDS", count.as_bytes()], &some[..]].concat());
+            counts.push(some.len());
+            if names.peek().is_none() {
+                return Ok(counts);
+            }
+            self.connection.flush()?;
+        }
+    }
+
     /// Runs a command on each group of keys, which `read` makes from the group's number, in one
     /// transaction with reads of their deadlines. A deadline is
-    /// `None` if the key is gone, and 0 if it has none.
+    /// `None` if the key is gone, and 0 if it has none. The command's reply is left unparsed.
     fn with_deadlines<'a>(
         &mut self,
         groups: &[&[Bytes]],
         read: impl Fn(usize) -> Vec<&'a [u8]>,
-    ) -> Result<Vec<(Vec<Option<u64>>, Value)>> {
+    ) -> Result<Vec<(Vec<Option<u64>>, Bytes)>> {
         let (deadline_command, origin_ms) = match self.has_absolute_deadlines {
             true => ("PEXPIRETIME", 0),
             false => ("PTTL", RELATIVE_ORIGIN_MS),
@@ -280,7 +285,7 @@ impl Source {
             self.connection.queue(&read(group));
             self.connection.queue(&["EXEC"]);
         }
-        let deadline = |reply: &Value| match reply.as_integer() {
+        let deadline = |reply: &Unparsed<'_>| match reply.integer() {
             Some(-2) => Ok(None),
             Some(-1) => Ok(Some(0)),
             Some(ms @ 0..) => Ok(Some(origin_ms + ms as u64)),
@@ -289,14 +294,17 @@ impl Source {
         let mut results = Vec::with_capacity(groups.len());
         for keys in groups {
             (0..keys.len() + 2).try_for_each(|_| self.receive().map(drop))?;
-            let Value::Array(mut replies) = self.receive()? else {
-                bail!("the source did not run a transaction")
-            };
+            let whole = self.connection.receive_unparsed()?;
+            if let Some((Element::Error(text), _)) = Unparsed(&whole).element() {
+                return Err(refusal(text));
+            }
+            let replies = Unparsed(&whole).items().context("the source did not run a transaction")?;
+            let mut replies = Vec::from_iter(replies);
             let reply = replies
                 .pop()
                 .filter(|_| replies.len() == keys.len())
                 .context("the reply to EXEC is malformed")?;
-            results.push((replies.iter().map(deadline).collect::<Result<_>>()?, reply));
+            results.push((replies.iter().map(deadline).collect::<Result<_>>()?, whole.slice_ref(reply.0)));
         }
         Ok(results)
     }
@@ -304,14 +312,16 @@ impl Source {
     /// The next reply. Only `WRONGTYPE` is an answer; any other error ends the import.
     fn receive(&mut self) -> Result<Value> {
         match self.connection.receive()? {
-            Value::Error(text) if text.starts_with(b"MOVED") || text.starts_with(b"ASK") => {
-                bail!("the source cluster is moving slots")
-            }
-            Value::Error(text) if !text.starts_with(b"WRONGTYPE") => {
-                bail!("the source answered: {}", printable(&text))
-            }
+            Value::Error(text) if !text.starts_with(b"WRONGTYPE") => Err(refusal(&text)),
             reply => Ok(reply),
         }
+    }
+}
+
+fn refusal(text: &[u8]) -> anyhow::Error {
+    match text.starts_with(b"MOVED") || text.starts_with(b"ASK") {
+        true => anyhow!("the source cluster is moving slots"),
+        false => anyhow!("the source answered: {}", printable(text)),
     }
 }
 
@@ -320,28 +330,16 @@ fn naming<'a>(command: &'a [u8], keys: &'a [Bytes]) -> Vec<&'a [u8]> {
 }
 
 impl Batch {
-    pub fn deadlines(&mut self) -> impl Iterator<Item = &mut u64> {
-        let hashes = self.hashes.iter_mut();
-        let of_hashes = hashes
-            .flat_map(|hash| hash.fields.iter_mut().map(|field| &mut field.2).chain([&mut hash.deadline_ms]));
-        self.records.iter_mut().map(|record| &mut record.deadline_ms).chain(of_hashes).filter(|ms| **ms != 0)
-    }
-
-    /// Makes records of its hashes.
-    pub fn encoded(mut self) -> Batch {
-        let some = |ms: u64| Some(ms).filter(|&ms| ms != 0);
-        for Hash { key, deadline_ms, fields } in std::mem::take(&mut self.hashes) {
-            let fields = Vec::from_iter(
-                fields.iter().map(|(name, value, ms)| (&name[..], Field { value, deadline_ms: some(*ms) })),
-            );
-            match encode_hash(&fields, some(deadline_ms)) {
-                Some((kind, ms, value)) => {
-                    self.records.push(Record { key, kind, deadline_ms: ms.unwrap_or(0), value })
-                }
-                None => self.omit(key, "the hash is too large"),
+    /// Puts its deadlines in the cluster's time, and makes records of its hashes.
+    pub fn translated(mut self, lag: Lag) -> Result<Batch> {
+        self.records.iter_mut().for_each(|record| record.deadline_ms = lag.translate(record.deadline_ms));
+        for hash in std::mem::take(&mut self.hashes) {
+            match hash.encode(lag)? {
+                Some(record) => self.records.push(record),
+                None => self.omit(hash.key, "the hash is too large"),
             }
         }
-        self
+        Ok(self)
     }
 
     /// Those of the keys that it was read for which the source did not have.

@@ -2,13 +2,13 @@
 
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use tempfile::TempDir;
-use tenure_conformance::{Server, Valkey, assert_same_keys};
+use tenure_conformance::{Model, Server, Valkey, assert_same_keys};
 use tenure_fleet::{Config, Fleet, NodeId, Port};
-use tenure_resp::Value;
+use tenure_resp::{Protocol, Value};
 
 use crate::{Cluster, TENURE, assert_ends};
 
@@ -169,6 +169,57 @@ fn large_collections_are_imported_and_are_saved_whole_while_they_change() {
     assert_same_keys(&keys, &mut ours, &mut source);
     assert_eq!(ours.say("DBSIZE"), Value::Integer(5));
     assert_sound(&restored);
+}
+
+/// The most that it held outside of files, in MiB.
+fn memory_of(mut command: Command) -> u64 {
+    let (mut tool, mut most_kib) = (command.spawn().unwrap(), 0);
+    while tool.try_wait().unwrap().is_none() {
+        let status = fs::read_to_string(format!("/proc/{}/status", tool.id())).unwrap();
+        let kib = status.split_once("RssAnon:").and_then(|(_, rest)| rest.split_whitespace().next());
+        most_kib = most_kib.max(kib.map_or(0, |kib| kib.parse().unwrap()));
+        thread::sleep(Duration::from_millis(5));
+    }
+    assert!(tool.wait().unwrap().success());
+    most_kib >> 10
+}
+
+#[test]
+fn large_hashes_are_imported_with_their_deadlines_in_little_memory() {
+    let (cluster, valkey) = (cluster_of(128 << 20), Valkey::start(&["--databases", "1"]));
+    let mut source = valkey.connect();
+    for (key, fields, expiring) in [("lasting", 400_000, 0), ("mixed", 40_000, 7), ("fading", 40_000, 1000)] {
+        for first in (0..fields).step_by(1000) {
+            source.say(&many(&format!("HSET {key}"), first..first + 1000, |it| format!("field:{it} {it}")));
+            let deadline_ms = 4_000_000_000_000 + u64::from(first * 17 % 40_000);
+            let start = format!("HPEXPIREAT {key} {deadline_ms} FIELDS {expiring}");
+            source.say(&many(&start, first..first + expiring, |it| format!("field:{it}")));
+        }
+    }
+    let mebibytes = memory_of(cluster.command(&["import", "--from", &valkey.address().to_string()]));
+    assert!((1..100).contains(&mebibytes), "{mebibytes} MiB");
+    let mut ours = cluster.connect();
+    for key in ["lasting", "mixed", "fading"] {
+        let fields = many("FIELDS 1600", (0..400_000).step_by(250), |it| format!("field:{it}"));
+        let questions = ["HGETEX", "HPEXPIRETIME"].map(|command| format!("{command} {key} {fields}"));
+        for question in questions.into_iter().chain(["HLEN", "PTTL"].map(|it| format!("{it} {key}"))) {
+            assert!(insist(&mut ours, &question) == source.say(&question), "{question:.40}");
+        }
+    }
+    // A whole value is checked against its type's rules as it is loaded.
+    for (key, kind, deadline_ms) in [("mixed", 6, 0), ("fading", 7, 4_000_000_039_000)] {
+        let dump = insist(&mut ours, &format!("TENURE.DUMP {key}"));
+        let [numbers @ .., Value::Bulk(value)] = dump.as_array().unwrap() else { panic!("{key}") };
+        assert_eq!(numbers, [kind, deadline_ms].map(Value::Integer));
+        let [kind, deadline_ms] = [kind, deadline_ms].map(|it| it.to_string().into_bytes());
+        let mut model = Model::new(Protocol::Resp2);
+        model.max_value_bytes = value.len();
+        assert_eq!(
+            model.ask(&[&b"TENURE.LOAD"[..], b"copy", &kind, &deadline_ms, value]).value.as_text(),
+            Some("OK")
+        );
+    }
+    assert_sound(&cluster);
 }
 
 #[test]

@@ -19,6 +19,7 @@ const SMALL_BYTES: usize = 768;
 /// A record of a few fields is mostly read whole, which would take several round trips if it had pages.
 const RECORD_FIELDS: usize = 32;
 const RECORD_BYTES: usize = 4 << 10;
+pub(crate) const MOST_FIELDS: usize = SMALL_BYTES / LENGTHS_BYTES;
 
 #[derive(Debug, thiserror::Error)]
 #[error("ERR the hash is damaged, or in a format newer than this release")]
@@ -63,5 +64,5 @@ fn length(pairs: &[Pair<'_>]) -> usize {
 /// Whether a hash with these fields is stored so.
 pub(crate) fn suits(pairs: &[Pair<'_>]) -> bool {
     let most_bytes = if pairs.len() <= RECORD_FIELDS { RECORD_BYTES } else { SMALL_BYTES };
-    pairs.len() * LENGTHS_BYTES <= most_bytes && length(pairs) <= most_bytes
+    pairs.len() <= MOST_FIELDS && length(pairs) <= most_bytes
 }

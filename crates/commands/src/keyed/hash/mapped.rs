@@ -72,8 +72,8 @@ pub fn has_expired_fields(keys: &impl Keyspace, key: usize) -> bool {
 
 pub(crate) struct Mapped<'a> {
     /// Its deadline is the key's own.
-    open: Open<'a>,
-    summary: Summary,
+    pub open: Open<'a>,
+    pub summary: Summary,
     has_other_deadlines: bool,
 }
 
@@ -182,6 +182,17 @@ impl<'a> Mapped<'a> {
         }
         self.summary.next_arrival = self.summary.next_arrival.wrapping_add(arrival.is_none().into());
         Ok(arrival.is_some())
+    }
+
+    /// Adds a new field. It needs none of the earlier entries, which may have been taken away.
+    pub fn import(&mut self, name: &[u8], field: Field<'_>) -> Outcome {
+        let Summary { next_arrival, next_ms, last_ms, .. } = self.summary;
+        self.change(name, Some(field))?;
+        let last_ms = if next_arrival == 0 { field.deadline_ms } else { last_ms };
+        self.summary.last_ms = last_ms.zip(field.deadline_ms).map(|(last_ms, ms)| last_ms.max(ms));
+        self.summary.next_ms = next_ms.into_iter().chain(field.deadline_ms).min();
+        self.open.set_meta(&self.summary.encode());
+        Ok(())
     }
 
     /// With the kind and deadline of its record. `None` if it has no field left.

@@ -46,7 +46,7 @@ impl History {
 type Entry<'a> = (Id, &'a [u8]);
 
 pub(crate) struct Stream<'a> {
-    open: Open<'a>,
+    pub open: Open<'a>,
     pub history: History,
 }
 
