@@ -110,4 +110,4 @@ a client with two addresses could be sent back and forth. A relay therefore redi
 ## Sharing other reads
 
 Any read-only command of one key is now shared with identical ones, unless it chooses at random. It travels as itself, with no version, since its reply can change with time alone.
-A pipelined read joins only its connection's *last* read of that key: joining an earlier one could show it an older state than the read between them had seen. The gain was not measured.
+A pipelined read joins only its connection's *last* request [for that slot](bugs/B188-shared-read-passes-script.md): joining an earlier one could show it an older state than the read between them had seen. The gain was not measured.

@@ -144,10 +144,9 @@ impl Channel {
         let (id, order, serial) = (pending.vacant_key(), &operation.order, operation.serial);
         let waiter = match &order.work {
             Work::Call(read) if operation.may_share => {
-                // A connection's reads of a key keep their order, so one may join only the last of them.
+                // Any request may use any key of its slot, so a read may join only its connection's last one there.
                 let is_ordered = operation.client().is_some_and(|client| client.session_id == order.session);
-                let topic =
-                    topic(order.session, if is_ordered { read.key(0) } else { read.request().frame() });
+                let topic = topic(order, if is_ordered { &[] } else { read.request().frame() });
                 if let Some(Pending { waiter: Waiter::Question(asked, readers), .. }) =
                     questions.unsent(topic).and_then(|id| pending.get_mut(id))
                     && asked.is_for(order, read)
@@ -160,8 +159,8 @@ impl Channel {
                 readers.push(operation);
                 Waiter::Question(asked.into(), readers)
             }
-            work => {
-                questions.close_before(order.session, work);
+            _ => {
+                questions.close_before(order);
                 Waiter::One(operation)
             }
         };

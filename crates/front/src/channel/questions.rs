@@ -78,12 +78,10 @@ impl Questions {
         Asked { work, key: read.key_bytes(0), session: order.session, protocol: order.protocol, known }
     }
 
-    /// Reads that come after `work` in its session must not join a question that is ahead of it.
-    pub fn close_before(&mut self, session: u64, work: &Work) {
+    /// Reads that come after `order` in its session must not join a question that is ahead of it.
+    pub fn close_before(&mut self, order: &Order) {
         if !self.unsent.is_empty() {
-            for key in 0..work.key_count() {
-                self.unsent.remove(&topic(session, work.key(key)));
-            }
+            self.unsent.remove(&topic(order, &[]));
         }
     }
 
@@ -128,6 +126,6 @@ impl Questions {
     }
 }
 
-pub fn topic(session: u64, subject: &[u8]) -> u64 {
-    FxBuildHasher.hash_one((session, subject))
+pub fn topic(order: &Order, subject: &[u8]) -> u64 {
+    FxBuildHasher.hash_one((order.session, order.slot, subject))
 }

@@ -133,3 +133,20 @@ fn any_read_of_a_hot_key_is_shared_but_only_with_its_like_and_in_order() {
     };
     eventually("reads of a hash are shared", || wires.iter_mut().any(shares));
 }
+
+#[test]
+fn a_shared_read_does_not_pass_a_script_that_has_not_declared_its_key() {
+    let mut cluster = Cluster::start(1, 1);
+    let mut wires = [0, 1].map(|_| Wire::connect(cluster.add_with_port("--any-key-listen").1));
+    cluster.wait_until_all_have_slots();
+    let script = "EVAL return(redis.call('INCR','{hot}count')) 1 {hot}other";
+    let round = [&[script][..], &["GET {hot}count"; 20]].concat();
+    let shares = |wire: &mut Wire| {
+        for replies in wire.pipeline(&round.repeat(20)).unwrap().chunks(round.len()) {
+            let Value::Integer(count) = replies[0] else { panic!("{:?}", replies[0]) };
+            assert_eq!(replies[1..], vec![bulk(count.to_string()); 20]);
+        }
+        wire.counter("shared_reads") > 5000
+    };
+    eventually("reads are shared", || wires.iter_mut().any(shares));
+}
