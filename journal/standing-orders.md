@@ -34,8 +34,9 @@ Its disk is what `accept-loss` takes back if a second is lost, so it is kept unt
 | Who wipes it | Verdict |
 |---|---|
 | The planner, with writes of zeros | A rival's late write would land after it had rejoined, and the disk would keep its identity. |
-| The node, once it has read the pool's directory itself | Every memory node would watch the pool for ever, and judge wholeness alone. |
-| The node, when one CAS has put a mark with its identity at its start | Chosen. A late CAS finds another disk. |
+| The node, by watching the pool's directory | Every memory node would watch the pool for ever. |
+| The node, when one CAS has put a mark with its identity at its start | Chosen at first. [A clone of the pool could send it](bugs/a-clone-erases-a-disk.md). |
+| The node, when a mark has made it look at the pool for itself | Chosen. |
 
 If no seats were dealt meanwhile, and undoing its departure moves one seat of a partition at most, it gets its own number and seats again. A new number would shift the ring, and far more would be copied.
 

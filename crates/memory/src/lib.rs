@@ -27,5 +27,5 @@ pub use disk::{Area, BLOCK_BYTES, Disk, Extent, pieces};
 pub use error::Error;
 pub use pages::Pages;
 pub use process::{Config, run, start};
-pub use serving::{Options, Standing, serve};
+pub use serving::{IsDispensable, Options, Standing, serve};
 pub use storage::image_area_bytes;

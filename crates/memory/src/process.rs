@@ -11,7 +11,7 @@ use tenure_verbs::Secrets;
 
 use crate::files::Files;
 use crate::serving::serve_monitored;
-use crate::{Error, Options, Standing};
+use crate::{Error, IsDispensable, Options, Standing};
 
 /// About what it costs to sleep and wake.
 const LONGEST_SPIN: Duration = Duration::from_micros(20);
@@ -33,6 +33,7 @@ pub struct Config {
     /// Bits a second, in each direction.
     pub bandwidth_bits: Option<u64>,
     pub secrets: Secrets,
+    pub is_dispensable: Option<IsDispensable>,
 }
 
 impl Config {
@@ -46,6 +47,7 @@ impl Config {
             delay: Duration::ZERO,
             bandwidth_bits: None,
             secrets: Secrets::none(),
+            is_dispensable: None,
         }
     }
 
@@ -82,7 +84,7 @@ pub async fn start(config: Config) -> Result<Infallible, Error> {
             .map_err(|cause| Error::Events(cause.into()))?;
     }
     tracing::info!(listen = ?config.listen, dir = ?config.dir, size = config.size, "memory node starting");
-    let Config { size, delay, bandwidth_bits, secrets, .. } = config;
+    let Config { size, delay, bandwidth_bits, secrets, is_dispensable, .. } = config;
     let Err(error) = serve_monitored(
         listener,
         monitor,
@@ -95,6 +97,7 @@ pub async fn start(config: Config) -> Result<Infallible, Error> {
             bandwidth_bits,
             secrets,
             populating_threads: POPULATING_THREADS,
+            is_dispensable,
         },
     )
     .await;

@@ -15,10 +15,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, LocalBoxFuture, select};
 use tenure_host::{Instant, Listener, PendingCallers, Stream, hooks, monitoring};
 use tenure_verbs::wire::HEARTBEAT_INTERVAL;
-use tenure_verbs::{ConnectError, LoginDelays, Secrets, handshake};
+use tenure_verbs::{ConnectError, LoginDelays, SUMMONS, Secrets, handshake};
 
 pub use self::metrics::Standing;
 use self::metrics::{Subject, Traffic};
@@ -33,8 +33,12 @@ const MOST_UNPROVEN: usize = 16_384;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 /// After a failed `accept`, which mostly means that the process is out of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
-const DISMISSAL_INTERVAL: Duration = Duration::from_secs(1);
+const SUMMONS_INTERVAL: Duration = Duration::from_secs(1);
+const RECORDS_BYTES: usize = 128 << 10;
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Given the array's first 128 KiB after a [summons](SUMMONS), says whether the disk may be erased.
+pub type IsDispensable = fn(Vec<u8>, Secrets) -> LocalBoxFuture<'static, bool>;
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -46,6 +50,7 @@ pub struct Options {
     pub secrets: Secrets,
     /// How many threads to start, which obtain the array's memory ahead of its use.
     pub populating_threads: usize,
+    pub is_dispensable: Option<IsDispensable>,
 }
 
 struct Node {
@@ -162,13 +167,27 @@ impl Node {
         }
     }
 
+    /// C24: a summons proves nothing, since anyone with the secret can write one.
     async fn dismissed(&self) -> Result<Infallible, Error> {
-        let mark = self.storage.greeting().dismissal();
-        let is_marked = |start| self.storage.is_loaded(&start) && self.storage.image().read(&start) == mark;
-        while !self.storage.range(0, mark.len() as u32).is_some_and(is_marked) {
-            tenure_host::sleep(DISMISSAL_INTERVAL).await;
+        let Some(is_dispensable) = self.options.is_dispensable else { return std::future::pending().await };
+        let start = |bytes: usize| {
+            let range = 0..bytes.min(self.options.size as usize);
+            self.storage.is_loaded(&range).then(|| self.storage.image().read(&range).to_vec())
+        };
+        let mut answered = None;
+        loop {
+            tenure_host::sleep(SUMMONS_INTERVAL).await;
+            let summons = start(2 * SUMMONS.len()).filter(|stamp| stamp.starts_with(&SUMMONS));
+            if summons.is_some()
+                && summons != answered
+                && let Some(records) = start(RECORDS_BYTES)
+            {
+                answered = summons;
+                if is_dispensable(records, self.options.secrets.clone()).await {
+                    return Err(Error::Dismissed);
+                }
+            }
         }
-        Err(Error::Dismissed)
     }
 
     /// At most once a second, so that a stranger cannot fill the log.

@@ -42,8 +42,8 @@ pub use authority::{Offer, Offering, SeatState, read_seats};
 pub use check::{Report, SpaceReport, check};
 pub use copies::{
     Need, Progress, RepairError, Wholeness, cancel_repair, capacity_without_a_zone, declare_lost, drain,
-    drain_together, exposed_bytes, insist_on_room_after_moves, insist_on_room_at, keep_orders, repair,
-    replace_empty_disks, survey, zone_warning,
+    drain_together, exposed_bytes, insist_on_room_after_moves, insist_on_room_at, is_dispensable,
+    keep_orders, repair, replace_empty_disks, survey, zone_warning,
 };
 pub use cycle::Urgency;
 pub use error::Error;

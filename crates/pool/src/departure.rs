@@ -53,7 +53,9 @@ async fn give_up<Failure: From<AdminError>, Cause: Display>(
         let successor = find_successor(pool, &member, address).await?;
         let has_replaced = |disk: &Disk| disk.identity() == entry.disk && entry.incarnation > 0;
         match successor {
-            _ if member.is_lost() => Ok(None),
+            // C24: the disk of one that an operator declares lost is left alone, whoever came first.
+            _ if member.is_lost() => Ok((entry.may_return && !is_unattended)
+                .then(|| (id, Entry { may_return: false, revision: entry.revision + 1, ..entry }))),
             Some(disk) if has_replaced(&disk) && !disk.is_blank() => {
                 format_as(pool, id, disk, &format_member).await?;
                 Ok(None)

@@ -11,7 +11,8 @@ use tenure_verbs::{ConnectError, Link, Secrets};
 
 use crate::layout::Words;
 use crate::records::{
-    ADDRESS_LIMIT, Arrival, ENTRY_BYTES, Entry, Origin, SUPERBLOCK_BYTES, Stage, Superblock, domain_of,
+    ADDRESS_LIMIT, Arrival, ENTRY_BYTES, Entry, Origin, SUPERBLOCK_BYTES, Stage, Superblock, body_of,
+    domain_of,
 };
 use crate::seat_table::encode_index;
 use crate::{AdminError, Layout, MemberId, Pool, Refusal, STAMP_BYTES, fresh_stamp};
@@ -112,9 +113,9 @@ impl Disk {
         Ok(futures_util::future::try_join_all(reads).await?.concat())
     }
 
-    /// Whether its superblock is still the one that was found.
+    /// Whether its superblock still says what it did when it was found.
     pub async fn is_unchanged(&self) -> Result<bool, AdminError> {
-        Ok(self.read(0, SUPERBLOCK_BYTES).await? == self.record)
+        Ok(body_of(&self.read(0, SUPERBLOCK_BYTES).await?) == body_of(&self.record))
     }
 
     pub async fn read(&self, address: u64, length: u32) -> Result<Bytes, AdminError> {

@@ -63,7 +63,7 @@ pub use orders::Orders;
 pub use pool::{Lane, Pool};
 pub use ranking::Drawbacks;
 pub use records::{checksum, checksum_of, fresh_stamp};
-pub use rejoining::Returner;
+pub use rejoining::{Returner, Summoned};
 pub use seat_table::SEAT_BYTES;
 pub use swap::Swapped;
 pub use waits::Waits;

@@ -46,6 +46,15 @@ fn seal(body: &(impl IntoBytes + Immutable), length: u32) -> Bytes {
     record.into()
 }
 
+/// What lies between a record's stamp and its checksum.
+pub(crate) fn body_of(record: &[u8]) -> &[u8] {
+    &record[STAMP..record.len() - size_of::<u64>()]
+}
+
+pub(crate) fn restamped(record: &[u8], stamp: [u8; STAMP]) -> Bytes {
+    [&stamp, body_of(record), &checksum_of(&[&stamp, body_of(record)]).to_le_bytes()].concat().into()
+}
+
 pub(crate) fn is_sealed(record: &[u8]) -> bool {
     unseal::<()>(record).is_some()
 }

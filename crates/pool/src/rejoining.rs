@@ -1,19 +1,21 @@
 //! C24: a member that the standing order gave up comes back empty.
 //!
-//! Its old disk is **dismissed** by one CAS, upon which the node erases it and takes a new identity. Nothing else could wipe it
-//! safely: a rival's late write of zeros would land on the disk after it had rejoined.
+//! The planner **summons** its old disk, by giving the superblock a stamp that says so and changes nothing else. The node then asks
+//! the members that its own directory names, from where it is, and erases the disk only on their word. Whoever summoned it may
+//! belong to a copy of the pool, which no identity tells from the original.
 
 use std::cmp::Reverse;
 use std::fmt::Display;
 
-use tenure_host::{hooks, timeout};
+use tenure_host::timeout;
+use tenure_verbs::{SUMMONS, Secrets};
 
 use crate::departure::format_as;
 use crate::disk::Disk;
-use crate::membership::{PATIENCE, add_disk, announce, publish_all, revised};
+use crate::membership::{PATIENCE, add_disk, announce, copy_directory, publish_all, revised};
 use crate::order::decide;
 use crate::placement::{History, Placement};
-use crate::records::{Entry, Stage};
+use crate::records::{ENTRY_BYTES, Entry, SUPERBLOCK_BYTES, Stage, Superblock, fresh_stamp, restamped};
 use crate::{AdminError, MemberId, Pool};
 
 /// What answers where a member was that may return.
@@ -56,11 +58,54 @@ impl Pool {
     }
 }
 
-async fn dismiss(disk: &Disk) -> Result<(), AdminError> {
-    hooks::probe("pool: a disk was dismissed");
-    let mut record = disk.link.greeting().dismissal();
-    record.resize(disk.record().len(), 0);
-    disk.cas(0, disk.record(), record.into()).await.map(drop)
+async fn summon(disk: &Disk) -> Result<(), AdminError> {
+    let mut stamp = fresh_stamp();
+    stamp[..SUMMONS.len()].copy_from_slice(&SUMMONS);
+    disk.cas(0, disk.record(), restamped(disk.record(), stamp)).await.map(drop)
+}
+
+/// A summoned disk that its own pool has no use for, as its node finds.
+pub struct Summoned {
+    pub pool: Pool,
+    own: Superblock,
+    entry: Entry,
+}
+
+impl Summoned {
+    /// `records` start with the disk's superblock and directory.
+    pub async fn ask_own_members(records: &[u8], secrets: &Secrets) -> Result<Summoned, AdminError> {
+        let (superblock, directory) = records.split_at(records.len().min(SUPERBLOCK_BYTES as usize));
+        let own =
+            Superblock::decode(superblock).map_err(|refusal| AdminError::Invalid(refusal.to_string()))?;
+        let entries = (0..own.layout.member_limit as u16).zip(directory.chunks(ENTRY_BYTES as usize));
+        let others = entries.filter(|&(id, _)| id != own.member.0).filter_map(|(_, it)| Entry::decode(it));
+        let addresses = Vec::from_iter(others.filter(|it| it.stage != Stage::Lost).map(|it| it.address));
+        let pool = Pool::open_again(&addresses, secrets, own.layout).await?;
+        let directory = pool.directory();
+        // Once seats have been dealt, nobody can admit one that was being formatted under its old number.
+        let is_useless = |entry: &&Entry| {
+            entry.disk == own.disk || !own.ready && History(&directory).deals() > entry.deals
+        };
+        match directory.get(&own.member).filter(is_useless).cloned() {
+            Some(entry) if pool.awaited().contains(&own.member) => Ok(Summoned { pool, own, entry }),
+            _ => Err(AdminError::Invalid(
+                "the memory nodes that it knows do not ask for that. Is a copy of this pool running?".into(),
+            )),
+        }
+    }
+
+    pub fn has_served(&self) -> bool {
+        self.own.disk == self.entry.disk
+    }
+
+    /// Fails unless its entry is still as it was found, in the directories of a quorum.
+    pub async fn confirm(&self) -> Result<(), AdminError> {
+        decide(&self.pool, None, async || Ok::<_, AdminError>(None)).await?;
+        let is_unchanged = self.pool.directory()[&self.own.member] == self.entry;
+        is_unchanged
+            .then_some(())
+            .ok_or_else(|| AdminError::Invalid("its place in the pool has changed".into()))
+    }
 }
 
 impl Returner {
@@ -68,15 +113,8 @@ impl Returner {
         self.disk.identity() == self.entry.disk
     }
 
-    /// Whether its entry is as it was found, in the directories of a quorum.
-    pub async fn is_still_awaited(&self, pool: &Pool) -> Result<bool, AdminError> {
-        decide(pool, None, async || Ok::<_, AdminError>(None)).await?;
-        Ok(pool.directory()[&self.member] == self.entry)
-    }
-
-    /// Only once everything has two copies elsewhere. Until then `accept-loss` may need the disk.
-    pub async fn dismiss(self) -> Result<(), AdminError> {
-        dismiss(&self.disk).await
+    pub async fn summon(self) -> Result<(), AdminError> {
+        summon(&self.disk).await
     }
 
     /// It gets its own number and seats again, if that moves no two seats of a partition. Otherwise it is added like any other.
@@ -112,7 +150,9 @@ impl Returner {
             }
             let can_start_again = History(&directory).deals() > lost.deals;
             if can_start_again {
-                dismiss(&disk).await?;
+                // It may not yet know whom to ask.
+                copy_directory(pool, &disk).await?;
+                summon(&disk).await?;
             }
             let next = if can_start_again { "it starts again" } else { "if this lasts, empty its directory" };
             return Err(AdminError::Invalid(format!("the members changed while it rejoined; {next}")));

@@ -22,17 +22,16 @@ pub struct Greeting {
     pub synced_count: u64,
 }
 
+/// C24: an array that starts with these bytes asks its node whether the disk is still needed. Each new value of the next
+/// eight asks again.
+pub const SUMMONS: [u8; 8] = *b"RETURNED";
+
 const FIXED_BYTES: usize = 32;
 const POINT_BYTES: usize = 24;
 
 impl Greeting {
     pub const MAX_STARTS: usize = 256;
     pub(crate) const MAX_BYTES: usize = FIXED_BYTES + Self::MAX_STARTS * POINT_BYTES;
-
-    /// A node whose array comes to start with these bytes erases this disk, and starts again on a new one.
-    pub fn dismissal(&self) -> Vec<u8> {
-        [*b"TENURE DISMISSED", self.disk.to_le_bytes()].concat()
-    }
 
     /// The disk's position when it greeted.
     pub fn point(&self) -> Point {

@@ -13,7 +13,7 @@ mod versions;
 pub mod wire;
 
 pub use clock::ClockRegister;
-pub use greeting::{Greeting, Point};
+pub use greeting::{Greeting, Point, SUMMONS};
 pub use handshake::ConnectError;
 pub use link::{Cadence, Link, LinkLost, Read, Traffic};
 pub use login_delays::{LoginDelay, LoginDelays};

@@ -8,19 +8,19 @@ use std::time::Duration;
 
 use futures_util::future::{Either, join_all, join3, select};
 use tenure_host::{Instant, hooks, now, sleep};
-use tenure_pool::{AdminError, MemberId, Orders, Pool, Returner};
+use tenure_pool::{MemberId, Orders, Pool};
 
 use super::departure::{answers, give_up_absent};
 use super::repair::carry_on;
+use super::returning::take_back_the_returned;
 use super::{Wholeness, survey};
-use crate::{check, format_member};
 
-const ROUND: Duration = Duration::from_secs(1);
+pub(super) const ROUND: Duration = Duration::from_secs(1);
 /// A command that runs does the asking, once it has looked at the pool.
 const QUIET_ROUNDS: u32 = 3;
 /// What may read much of the pool, and has failed or found nothing, gets this small a share of the time.
-const PAUSE_FACTOR: u32 = 10;
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
+pub(super) const PAUSE_FACTOR: u32 = 10;
+pub(super) const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 const SEPARATION_INTERVAL: Duration = Duration::from_secs(3600);
 
 pub async fn keep_orders(pool: &Pool) -> Infallible {
@@ -97,59 +97,6 @@ impl Need {
         found.single_copy_bytes > 0
             || found.same_zone_bytes > 0 && found.is_whole() && began >= self.next_separation
     }
-}
-
-async fn take_back_the_returned(pool: &Pool) -> Infallible {
-    loop {
-        sleep(ROUND).await;
-        let found = join_all(pool.awaited().into_iter().map(|member| pool.returner(member))).await;
-        for returner in found.into_iter().flatten() {
-            let (member, began) = (returner.member, now());
-            if let Err(error) = take_back(pool, returner).await {
-                tracing::warn!("memory node {member} is back, but has not rejoined: {error}");
-                sleep(PAUSE_AFTER_FAILURE.max(began.elapsed() * PAUSE_FACTOR)).await;
-            }
-        }
-    }
-}
-
-/// C24: the next step, if the order still stands and the pool has done without the member.
-async fn take_back(pool: &Pool, returner: Returner) -> Result<(), AdminError> {
-    let (member, is_at_rest) = (returner.member, async || survey(pool).await.is_at_rest());
-    let is_ordered = async || pool.orders().await.is_some_and(|orders| orders.repair_after().is_some());
-    if !is_ordered().await || !is_at_rest().await && !hooks::sabotaged("C24") {
-        return Ok(());
-    }
-    if returner.has_old_disk() {
-        if !hooks::sabotaged("C24") {
-            insist_on_sound_copies(pool).await?;
-        }
-        // That may have taken long.
-        if !is_ordered().await || !returner.is_still_awaited(pool).await? {
-            return Ok(());
-        }
-        tracing::warn!(
-            "memory node {member} is back. All that it held has two copies elsewhere, so its disk is erased"
-        );
-        return returner.dismiss().await;
-    }
-    let number = returner.admit(pool, is_at_rest, format_member).await?;
-    hooks::probe("pool: a member that was given up rejoined");
-    tracing::info!("memory node {member} has rejoined empty, as memory node {number}");
-    pool.order_repair().await.map(drop)
-}
-
-/// A pool counts as whole once nothing is left that a repair could copy. A record whose last copy is damaged is not among
-/// that, and the returning disk may have it.
-async fn insist_on_sound_copies(pool: &Pool) -> Result<(), AdminError> {
-    let cause = match check(pool).await {
-        Ok(report) if report.is_sound(pool.layout().copies) => return Ok(()),
-        Ok(report) => {
-            report.problems.into_iter().next().unwrap_or("some copies are damaged or missing".into())
-        }
-        Err(error) => error.to_string(),
-    };
-    Err(AdminError::Invalid(format!("its disk is kept until `tenure check` passes: {cause}")))
 }
 
 async fn give_up_the_absent(pool: &Pool) -> Infallible {

@@ -13,6 +13,7 @@ mod goal;
 mod pace;
 mod reading;
 mod repair;
+mod returning;
 mod survey;
 
 use std::collections::BTreeSet;
@@ -28,6 +29,7 @@ pub use self::departure::{
 pub use self::exposure::{capacity_without_a_zone, exposed_bytes, zone_warning};
 pub(crate) use self::pace::{Pace, Service};
 pub use self::repair::{Progress, RepairError, cancel_repair, repair};
+pub use self::returning::is_dispensable;
 pub use self::survey::{Wholeness, survey};
 use crate::Partition;
 use crate::format::place::Segment;

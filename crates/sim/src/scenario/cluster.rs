@@ -191,7 +191,11 @@ impl Cluster {
             node.drive.platters.replace(self.blank_platters());
         }
         let (process, workload) = (self.new_process("memory", node.machine), self.workload.clone());
-        let options = tenure_memory::Options { size: self.setup.member_bytes, ..Default::default() };
+        let options = tenure_memory::Options {
+            size: self.setup.member_bytes,
+            is_dispensable: Some(tenure_partition::is_dispensable),
+            ..Default::default()
+        };
         let (address, disk, own) = (node.address(), Mounted(node.drive.clone()), process.clone());
         let supervised = node.clone();
         process.spawn_thread(&self.world, async move {

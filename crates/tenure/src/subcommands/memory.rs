@@ -51,6 +51,7 @@ pub fn run(args: Args) -> Result<()> {
     config.delay = args.delay;
     config.bandwidth_bits = args.bandwidth;
     config.secrets = args.secret.load()?;
+    config.is_dispensable = Some(tenure_partition::is_dispensable);
     config.metrics_listen = args.metrics_listen.clone();
     for listen in [&config.listen].into_iter().chain(&config.metrics_listen) {
         exposure::require_secret(listen, &config.secrets)?;

@@ -250,7 +250,8 @@ fn find_members(pool: &Pool, name: &str) -> Result<Vec<MemberId>> {
     if let Some(member) = name.parse().ok().map(MemberId).filter(|&member| pool.address(member).is_some()) {
         return Ok(vec![member]);
     }
-    let (mut members, addresses) = (pool.members(), flags::addresses(name).map_or(Vec::new(), |it| it.0));
+    let mut members = [pool.members(), pool.awaited()].concat();
+    let addresses = flags::addresses(name).map_or(Vec::new(), |it| it.0);
     let is_named = |address: &str| {
         let host = tenure_host::host_and_port(address).map(|(host, _)| host);
         addresses.iter().any(|named| named.eq_ignore_ascii_case(address))

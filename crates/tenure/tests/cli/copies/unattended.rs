@@ -17,6 +17,12 @@ impl Site {
         info.lines().find_map(|line| line.strip_prefix(&format!("{name}:"))?.parse().ok()).unwrap()
     }
 
+    fn with_pool<T: 'static>(&self, act: impl AsyncFnOnce(Pool) -> T + 'static) -> T {
+        let addresses = Vec::from_iter(self.memory.iter().map(|node| node.address.to_string()));
+        block_on(async move { act(Pool::open(&addresses, &Secrets::default()).await.unwrap()).await })
+            .unwrap()
+    }
+
     /// With no compute node to do the work, so that all of it is left.
     fn begin(&mut self, command: &str) -> Tenure {
         self.compute = None;
@@ -130,21 +136,70 @@ fn site_without_the_sound_copy() -> Site {
 fn a_returning_disk_is_kept_while_the_pool_has_damage() {
     let mut site = site_without_the_sound_copy();
     site.start(1);
-    let log = || Some(site.compute.as_ref()?.output()).filter(|log| log.contains("memory node 1 is back"));
-    let log = eventually("the planner's verdict", log);
+    site.memory[1].process.as_ref().unwrap().expect("its disk is kept: `tenure check` does not pass");
     fails(&site.line("check"), "is invalid");
-    assert!(log.contains("its disk is kept") && !log.contains("its disk is erased"), "{log}");
+}
+
+#[test]
+fn a_running_clone_cannot_have_a_disk_of_the_original_erased() {
+    let mut site = Site::new(&[1; 4], 16, "");
+    site.write(KEYS);
+    site.await_status(SAFE);
+    site.compute = None;
+    site.stop(&[0, 1, 2, 3]);
+    let mut clone = Site::uninitialised(&[1; 4], 16);
+    clone.stop(&[0, 1, 2, 3]);
+    for member in 0..4 {
+        let [from, to] = [&site, &clone].map(|site| site.memory[member].directory.path());
+        assert!(Command::new("cp").arg("-rT").args([from, to]).status().unwrap().success());
+        clone.start(member);
+    }
+    // For node 3 its directory keeps the original's address.
+    for node in &clone.memory[..3] {
+        succeeds(&clone.line(&format!("move-memory --address {}", node.address)));
+    }
+    clone.restart_compute();
+    clone.await_status(SAFE);
+    succeeds(&clone.line("repair --after 2s"));
+    clone.stop(&[3]);
+    eventually("the loss", || (clone.states() == "up up up").then_some(()));
+    clone.await_status(SAFE);
+
+    (0..4).for_each(|member| site.start(member));
+    site.restart_compute();
+    let has_verdict = |log: &String| log.contains("starting empty") || log.contains("its disk is kept");
+    let log =
+        eventually("its verdict", || Some(site.memory[3].process.as_ref()?.output()).filter(has_verdict));
+    assert!(!log.contains("starting empty"), "{log}");
+    site.memory[3].process.as_ref().unwrap().expect("Is a copy of this pool running?");
+    site.read_without(&[2], KEYS);
+    site.read_without(&[0], KEYS);
+}
+
+#[test]
+fn an_operator_who_declares_a_node_lost_after_the_standing_order_did_keeps_its_disk() {
+    let mut site = Site::new(&[1; 4], 16, "");
+    site.await_status(SAFE);
+    succeeds(&site.line("repair --after 2s"));
+    site.stop(&[1]);
+    eventually("the loss", || (site.states() == "up up up").then_some(()));
+    // With no planner, a summons can be made in good faith, and sent too late.
+    site.compute = None;
+    site.start(1);
+    site.with_pool(async |pool| {
+        let returner = pool.returner(MemberId(1)).await.unwrap();
+        tenure_partition::declare_lost(&pool, MemberId(1), None).await.unwrap();
+        assert_eq!(pool.awaited(), []);
+        returner.summon().await.unwrap();
+    });
+    site.memory[1].process.as_ref().unwrap().expect("its disk is kept");
 }
 
 #[test]
 fn no_disk_is_awaited_for_erasure_once_a_loss_has_been_accepted_without_it() {
     let mut site = site_without_the_sound_copy();
     site.compute = None;
-    let awaited = || {
-        let address = site.memory[2].address.to_string();
-        block_on(async move { Pool::open(&[&address], &Secrets::default()).await.unwrap().awaited() })
-            .unwrap()
-    };
+    let awaited = || site.with_pool(async |pool| pool.awaited());
     assert_eq!(awaited(), [MemberId(1)]);
     let damaged = site.json("check --json")["damaged_members"].take();
     let member = damaged.as_array().unwrap().iter().find(|&member| member != 1).unwrap();
