@@ -50,6 +50,9 @@ A node places only while its trickle is behind, so a lone write never pays the s
 Seven faults were put into the code by hand, and the crash test caught six. It missed the writing of a placement that is already spoiled, which needs write-back to overtake the queue.
 The simulator catches a missing sync and a block that is not blank. It has no rivals for one segment, so only the crash test covers spoiling.
 
+A second reading of the whole crate, by one who had not written D1, found no way through it. The spoiled placement now has a test of its own. The crash test's disk was too kind in two ways, and is no longer:
+a sync covered writes that began after it, and a sector that was written twice could not be left as the first write had it. That reading also found [an older fault](bugs/torn-batch-returns.md).
+
 ## Left
 
 The first lap of a journal beyond its 512 MiB of zeros: a commit took 95 to 99 µs there, against 51 to 69. A node of over 6 GiB has less than two thirds, and moves toward the table's first column.

@@ -12,6 +12,7 @@
 //! Loading checks the mutations that lie before the tail, as it reads them.
 
 use std::cell::{Cell, RefCell};
+use std::sync::Arc;
 
 use tenure_host::{Signal, hooks};
 use tenure_verbs::{Greeting, Point};
@@ -60,6 +61,8 @@ pub async fn recover<D: Disk>(disk: &D, size: u64) -> Result<Storage, Error> {
         Index::fetch(disk, index_extent(size), superblock.index_pages.clone()).await?;
     let end = scan(&window[lookback..], &superblock, &mut index)?;
     judge(&window, &superblock, end)?;
+    let is_torn = Header::decode(&window[lookback + (end.position - superblock.tail.position) as usize..])
+        .is_some_and(|header| header.position == end.position);
     drop(window);
     entries.extend(index.unlisted());
     let mut ranges = entries.iter().map(|entry| entry.outline().range);
@@ -78,6 +81,9 @@ pub async fn recover<D: Disk>(disk: &D, size: u64) -> Result<Storage, Error> {
         disk.lengthen_image(image_area_bytes(size)).await.map_err(Error::Upgrade)?;
         tracing::info!(from = superblock.version, to = INDEXED_VERSION, "upgrading the directory's format");
         superblock.version = superblock.version.max(INDEXED_VERSION);
+    }
+    if is_torn {
+        erase_header(disk, superblock.ring.offset(end.position)).await?;
     }
     begin_boot(&mut superblock, end);
     superblock.store(disk, first_copy).await?;
@@ -107,6 +113,13 @@ pub async fn recover<D: Disk>(disk: &D, size: u64) -> Result<Storage, Error> {
         progress: Signal::default(),
         meters: Meters::default(),
     })
+}
+
+/// S1: what a start has dropped never applies. Otherwise the next batch, if it were torn too, could supply the bytes that
+/// this one lacks.
+async fn erase_header(disk: &impl Disk, offset: u64) -> Result<(), Error> {
+    let (block, zeros) = (offset..offset + BLOCK_BYTES as u64, Arc::new(Pages::zeroed(BLOCK_BYTES)?));
+    disk.write(Area::Journal, &[block], &zeros).await.map_err(Error::Disk)
 }
 
 fn check_lengths(disk: &impl Disk, asked: u64, superblock: Option<&Superblock>) -> Result<(), Error> {

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use tenure_verbs::Point;
 use zerocopy::IntoBytes;
 
-use self::faulty_disk::FaultyDisk;
+use self::faulty_disk::{Fate, FaultyDisk};
 use super::*;
 use crate::Area;
 
@@ -346,5 +346,28 @@ fn two_kills_and_a_power_cut_leave_a_superblock() {
             let outcome = boot(&disk, async |storage| storage.greeting().includes(first)).await;
             assert!(matches!(outcome, Ok(true)), "killed after {lifetimes:?} operations: {outcome:?}");
         }
+    });
+}
+
+/// A client sends one of two lost mutations again. The first power cut keeps only a batch's first block, and the second
+/// only the rest, which is the same in both.
+#[test]
+fn a_torn_batch_that_a_start_has_dropped_is_not_completed_by_the_next_one() {
+    run(async {
+        let (disk, model) = (new_disk(0), Rc::<Model>::default());
+        for (byte, fates) in [(1, [Fate::Kept, Fate::Lost]), (2, [Fate::Lost, Fate::Kept])] {
+            let work = async |storage: &Storage| {
+                model.resume(storage);
+                model.check(storage, 0..SIZE).await;
+                disk.lifetime.set(0);
+                model.write(storage, 0..9, &[byte; 9]).await;
+                model.write(storage, 100..5100, &[7; 5000]).await;
+                std::future::pending::<()>().await;
+            };
+            boot(&disk, work).await.unwrap_err();
+            disk.lose_power_with(|_, offset| fates[offset / BLOCK_BYTES]);
+            disk.lifetime.set(usize::MAX);
+        }
+        model.check_all(&disk).await.unwrap();
     });
 }

@@ -304,7 +304,7 @@ impl Recipe {
     /// The recipe that soonest shows what breaking this rule does.
     pub fn exposing(rule: &str) -> Recipe {
         match rule {
-            "S1" | "S1.mismatch" | "D1" | "D1.blank" | "D1.spoil" => Recipe::PowerLoss,
+            "S1" | "S1.mismatch" | "D1" | "D1.blank" => Recipe::PowerLoss,
             "S9.bound" => Recipe::Drill(Drill::CutFrees),
             "S10" => Recipe::FullPool,
             "S10.index" => Recipe::Drill(Drill::LargeIndex),
@@ -312,7 +312,8 @@ impl Recipe {
             "S17" | "S17.count" | "S17.listed" => Recipe::Drill(Drill::SharedNames),
             "S18" | "S18.floor" | "S18.loose" | "S18.undone" => Recipe::Drill(Drill::Repeats),
             "S20" | "S22" => Recipe::Drill(Drill::GivenUpWrites),
-            "S23" | "S25" => Recipe::Drill(Drill::BehindAGateway),
+            "S23" | "S24" | "S25" => Recipe::Drill(Drill::BehindAGateway),
+            "S26" => Recipe::Gateways,
             "S21" | "S21.refused" => Recipe::Drill(Drill::LostAnswers),
             _ if rule.starts_with("S19") => Recipe::Drill(Drill::Pages),
             "S40.gap" | "S40.heir" => Recipe::Drill(Drill::Feed),

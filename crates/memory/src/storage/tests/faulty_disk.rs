@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::io;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
@@ -11,53 +12,81 @@ use crate::{Area, Disk, Extent, Pages, pieces};
 
 const SECTOR_BYTES: usize = 512;
 
+/// One extent of a write.
+struct Unsynced {
+    write: u64,
+    /// Alive until the write has returned, or its process has died.
+    call: Weak<()>,
+    area: Area,
+    offset: usize,
+    old: Vec<u8>,
+    new: Vec<u8>,
+}
+
 pub struct FaultyDisk {
     /// What reads see, by area.
     pub visible: RefCell<[Vec<u8>; 2]>,
-    durable: RefCell<[Vec<u8>; 2]>,
+    /// Oldest first.
+    unsynced: RefCell<Vec<Unsynced>>,
+    writes: Cell<u64>,
     /// How many more operations succeed.
     pub lifetime: Cell<usize>,
     random: RefCell<ChaCha8Rng>,
 }
 
+#[derive(Clone, Copy)]
+pub enum Fate {
+    Kept,
+    Lost,
+    /// Every byte that was changing ends up neither old nor new.
+    Garbled,
+}
+
 impl FaultyDisk {
     pub fn holding(areas: [Vec<u8>; 2], seed: u64) -> FaultyDisk {
         FaultyDisk {
-            visible: RefCell::new(areas.clone()),
-            durable: RefCell::new(areas),
+            visible: RefCell::new(areas),
+            unsynced: RefCell::default(),
+            writes: Cell::new(0),
             lifetime: Cell::new(usize::MAX),
             random: RefCell::new(ChaCha8Rng::seed_from_u64(seed)),
         }
     }
 
     pub fn lose_power(&self) {
-        let (mut visible, mut durable) = (self.visible.borrow_mut(), self.durable.borrow_mut());
         let mut random = self.random.borrow_mut();
-        for (visible, durable) in visible.iter().zip(durable.iter_mut()) {
-            let kept_share = [0.0, 0.5, 0.95, 1.0][random.random_range(..4usize)];
-            for (new, old) in visible.chunks(SECTOR_BYTES).zip(durable.chunks_mut(SECTOR_BYTES)) {
-                if new == old || random.random_bool(kept_share) {
-                    old.copy_from_slice(new);
-                } else if random.random_bool(0.2) {
-                    old.iter_mut()
-                        .zip(new)
-                        .filter(|(old, new)| old != new)
-                        .for_each(|(old, _)| *old = random.random());
+        let kept_shares = [(); 2].map(|()| [0.0, 0.5, 0.95, 1.0][random.random_range(..4usize)]);
+        self.lose_power_with(|area, _| match random.random_bool(kept_shares[area as usize]) {
+            true => Fate::Kept,
+            false if random.random_bool(0.2) => Fate::Garbled,
+            false => Fate::Lost,
+        });
+    }
+
+    pub fn tear_all_unsynced(&self) {
+        self.lose_power_with(|_, _| Fate::Garbled);
+    }
+
+    /// `fate` is asked about each sector of each unsynced write, by its offset. So a sector may be left as any of its
+    /// writes had it.
+    pub fn lose_power_with(&self, mut fate: impl FnMut(Area, usize) -> Fate) {
+        let (mut areas, unsynced) = (self.visible.borrow_mut(), self.unsynced.take());
+        for Unsynced { area, offset, old, .. } in unsynced.iter().rev() {
+            areas[*area as usize][*offset..][..old.len()].copy_from_slice(old);
+        }
+        for Unsynced { area, offset, old, new, .. } in unsynced {
+            let sectors = old.chunks(SECTOR_BYTES).zip(new.chunks(SECTOR_BYTES));
+            for (offset, (old, new)) in (offset..).step_by(SECTOR_BYTES).zip(sectors) {
+                let stored = &mut areas[area as usize][offset..][..SECTOR_BYTES];
+                match fate(area, offset) {
+                    Fate::Kept => stored.copy_from_slice(new),
+                    Fate::Lost => {}
+                    Fate::Garbled => (stored.iter_mut().zip(old.iter().zip(new)))
+                        .filter(|(_, (old, new))| old != new)
+                        .for_each(|(stored, (old, new))| *stored = new ^ if old ^ new == 1 { 2 } else { 1 }),
                 }
             }
         }
-        visible.clone_from(&durable);
-    }
-
-    /// The worst power cut: every byte that was changing ends up neither old nor new.
-    pub fn tear_all_unsynced(&self) {
-        let (mut visible, mut durable) = (self.visible.borrow_mut(), self.durable.borrow_mut());
-        for (new, old) in visible.iter().flatten().zip(durable.iter_mut().flatten()) {
-            if new != old {
-                *old = (0..3).find(|byte| byte != new && byte != old).expect("two bytes exclude two");
-            }
-        }
-        visible.clone_from(&durable);
     }
 
     async fn operate(&self) -> io::Result<()> {
@@ -87,26 +116,37 @@ impl Disk for FaultyDisk {
     }
 
     async fn write_unsynced(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
+        let (write, call) = (self.writes.replace(self.writes.get() + 1), Rc::new(()));
         for (offset, place) in pieces(extents) {
-            assert!((offset as usize | place.len()).is_multiple_of(crate::BLOCK_BYTES));
-            self.visible.borrow_mut()[area as usize][offset as usize..][..place.len()]
-                .copy_from_slice(&buffer[place]);
+            let (offset, new) = (offset as usize, buffer[place].to_vec());
+            assert!((offset | new.len()).is_multiple_of(crate::BLOCK_BYTES));
+            let stored = &mut self.visible.borrow_mut()[area as usize][offset..][..new.len()];
+            let old = stored.to_vec();
+            stored.copy_from_slice(&new);
+            self.unsynced.borrow_mut().push(Unsynced {
+                write,
+                call: Rc::downgrade(&call),
+                area,
+                offset,
+                old,
+                new,
+            });
         }
         tenure_host::next_turn().await;
         Ok(())
     }
 
     async fn sync(&self, area: Area) -> io::Result<()> {
+        let covers = |it: &Unsynced| (it.area == area && it.call.strong_count() == 0).then_some(it.write);
+        let covered: Vec<u64> = self.unsynced.borrow().iter().filter_map(covers).collect();
         self.operate().await?;
-        self.durable.borrow_mut()[area as usize].clone_from(&self.visible.borrow()[area as usize]);
+        self.unsynced.borrow_mut().retain(|it| !covered.contains(&it.write));
         Ok(())
     }
 
     async fn lengthen_image(&self, bytes: u64) -> io::Result<()> {
         self.operate().await?;
-        for areas in [&self.visible, &self.durable] {
-            areas.borrow_mut()[Area::Image as usize].resize(bytes as usize, 0);
-        }
+        self.visible.borrow_mut()[Area::Image as usize].resize(bytes as usize, 0);
         Ok(())
     }
 }

@@ -121,3 +121,23 @@ fn a_placed_mutation_reaches_the_disk_once_and_only_that_raises_the_version() {
         model.check_all(&disk).await.unwrap();
     });
 }
+
+/// Write-back may have put a rival's bytes in its blocks by the time that its turn comes.
+#[test]
+fn a_placement_that_is_spoiled_before_its_turn_is_not_written() {
+    run(async {
+        let (disk, model, mut random) = (new_disk(0), Rc::<Model>::default(), ChaCha8Rng::seed_from_u64(0));
+        let work = async |storage: &Storage| {
+            let arrival = arrive(storage, &mut random, 0);
+            assert!(arrival.placement.is_some());
+            model.write(storage, segment(0), &[7; SEGMENT_BYTES]).await;
+            model.settle().await;
+            storage.progress.until(|| !storage.placements.has_work()).await;
+            model.admit(storage, arrival, true).await;
+            model.settle().await;
+        };
+        boot(&disk, work).await.unwrap();
+        let file = &disk.visible.borrow()[Area::Image as usize][chunk_offset(0) as usize..];
+        assert!(is_zero(&file[segment(0)]) || file[segment(0)] == [7; SEGMENT_BYTES]);
+    });
+}

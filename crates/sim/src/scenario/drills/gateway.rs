@@ -1,4 +1,4 @@
-//! A drill of S23 and S25. A scripted client uses one key through a gateway.
+//! A drill of S23 to S25. A scripted client uses one key through a gateway.
 
 use std::io;
 use std::rc::Rc;
@@ -6,8 +6,14 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use futures_util::future::join;
-use tenure_host::{Stream, sleep};
+use tenure_host::{Stream, sleep, timeout};
+use tenure_orders::NodeId;
+use tenure_orders::handshake::Callee;
+use tenure_orders::link::SILENCE_PATIENCE;
+use tenure_orders::login::{Login, Purpose, dial};
+use tenure_orders::wire::{self, Notice};
 use tenure_resp::Value;
+use tenure_verbs::Secrets;
 
 use super::forwarding::Script;
 use crate::scenario::cluster::Cluster;
@@ -25,6 +31,7 @@ pub async fn keep_order(cluster: &Rc<Cluster>) -> Result<(), String> {
     while !matches!(send(&mut client, &gateway, &["GET key"]).await[..], [Value::Bulk(_)]) {
         sleep(TIME_OUT).await;
     }
+    tell_of_its_death(&script).await?;
     for _ in 0..ROUNDS {
         time_out_and_resend(world, &gateway)
             .await
@@ -52,6 +59,24 @@ pub async fn keep_order(cluster: &Rc<Cluster>) -> Result<(), String> {
         sleep(TIME_OUT).await;
     }
     Ok(())
+}
+
+/// S24: anybody who has a client's login can pass for a gateway.
+async fn tell_of_its_death(script: &Script) -> Result<(), String> {
+    let address = format!("{}{}", script.owner.machine.ip(), Client::PORT);
+    let info = script.client(PATIENCE).exchange(&address, vec![vec!["INFO".into()]]).await;
+    let field = |name| {
+        let text = info.first()?.as_text()?.lines().find_map(|line| line.strip_prefix(name))?;
+        u128::from_str_radix(text.get(..32)?, 16).ok()
+    };
+    let (pool, node) = field("pool_id:").zip(field("run_id:").map(NodeId)).ok_or("INFO names no node")?;
+    let (login, mut bytes) = (Login { user: "default".into(), passwords: Secrets::none() }, BytesMut::new());
+    let stream = dial(&address, &login, Callee { pool, node }, Purpose::Orders).await;
+    let stream = stream.map_err(|error| error.to_string())?;
+    wire::put_notice(&mut bytes, &Notice::Replaced { plan_version: u64::MAX });
+    stream.write_all(&bytes).await.map_err(|error| error.to_string())?;
+    let end = async { while stream.read(&mut BytesMut::with_capacity(256)).await.is_ok() {} };
+    timeout(SILENCE_PATIENCE / 2, end).await.ok_or("a node heard a gateway's news of its death".into())
 }
 
 fn address_of(gateway: &Process) -> String {
