@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use tenure_host::{Instant, now, sleep, timeout};
 
-use crate::client::{Connection, LONGEST_MAP_LIFE, Port};
+use crate::client::{Connection, LONGEST_MAP_LIFE, Port, Quirk};
 use crate::commands::{announcement, is_in_map};
 use crate::replies;
 use crate::routing::ask;
@@ -120,5 +120,5 @@ fn is_watching(connection: &Connection) -> bool {
 /// node-redis disconnects once it knows. It cannot be told in RESP2, nor of an IPv6 address, which it splits at the
 /// first colon. Then only a redirect will do.
 fn has_yet_to_learn(connection: &Connection) -> bool {
-    connection.port == Port::Cluster && connection.session.borrow().is_node_redis()
+    connection.port == Port::Cluster && connection.has(Quirk::FailsLeaversRequests)
 }

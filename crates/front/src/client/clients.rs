@@ -3,14 +3,16 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
+use std::time::Duration;
 
 use tenure_host::{Signal, Stream};
 
 use super::anonymous::AnonymousClients;
 use super::arena::Arena;
-use super::connection::Connection;
+use super::connection::{Connection, Port};
 use super::life::Life;
 use super::pauses::Pauses;
+use super::quirks::{Quirk, map_life};
 use crate::flight::Flight;
 
 const READ_ARENA_BYTES: usize = 1 << 20;
@@ -100,6 +102,14 @@ impl Clients {
 
     pub fn all(&self) -> Vec<Rc<Connection>> {
         self.connections.borrow().values().cloned().collect()
+    }
+
+    /// How long any of them may go on with its slot map after a node has gone.
+    pub fn longest_map_life(&self) -> Duration {
+        let connections = self.connections.borrow();
+        let keepers =
+            connections.values().filter(|it| it.port == Port::Cluster && it.has(Quirk::KeepsItsMap));
+        keepers.map(|it| map_life(&it.session.borrow().library_version)).max().unwrap_or_default()
     }
 
     /// Takes no more requests, and closes the connection once it has had its replies.

@@ -21,6 +21,7 @@ use super::life::{Intake, Life, Timers};
 use super::output::{Output, Ticket};
 use super::overtaking::Overtaking;
 use super::pacing::Pacing;
+use super::quirks::Quirk;
 use super::refusals::Refusals;
 use super::session::{Role, Session};
 use crate::flight::Flight;
@@ -147,6 +148,11 @@ impl Connection {
         self.input.borrow_mut().set_limits(limits);
     }
 
+    #[inline]
+    pub fn has(&self, quirk: Quirk) -> bool {
+        self.session.borrow().quirks.has(quirk)
+    }
+
     /// The client has given up, unless it closed only its sending half.
     pub fn has_hung_up(&self) -> bool {
         self.stream.borrow().as_ref().is_none_or(Stream::has_hung_up)
@@ -222,7 +228,7 @@ impl Connection {
             self.output.borrow_mut().replace_after(ticket, format!("-MOVED {slot} ").as_bytes(), reply);
         }
         // It would lie in a pool, and refuse the slot long after the outage.
-        if reply.starts_with(b"-TRYAGAIN") && self.session.borrow().has_few_tries() {
+        if reply.starts_with(b"-TRYAGAIN") && self.has(Quirk::HasFewTries) {
             self.retire();
         }
     }
@@ -356,7 +362,7 @@ impl Connection {
     fn write_at_most(&self, bytes: usize) -> io::Result<()> {
         self.with_stream(|stream| self.output.borrow_mut().write_to(stream, bytes))?;
         if !self.refusals.borrow().is_empty() {
-            let orders_redirects = || !self.session.borrow().scatters_redirects();
+            let orders_redirects = || !self.has(Quirk::ScattersRedirects);
             self.refusals.borrow_mut().note_sent(self.output.borrow().first_ticket(), orders_redirects);
             self.lift_refusals();
         }

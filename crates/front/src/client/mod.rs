@@ -6,25 +6,25 @@ pub mod backlog;
 mod burst;
 mod clients;
 mod connection;
+mod greeting;
 mod input;
 mod lateness;
 mod life;
-mod map_life;
 mod output;
 mod overtaking;
 mod pacing;
 mod pauses;
+mod quirks;
 mod refusals;
-
 mod session;
 
 pub use clients::Clients;
 pub use connection::{Connection, Port, Reading};
+pub use greeting::Acquaintances;
 pub use lateness::BEFORE_ANY_TIME_OUT;
 pub use life::{Intake, LOOK, Life, Retirement, Timer};
-pub use map_life::LONGEST_MAP_LIFE;
 pub use output::{Encoded, Ticket};
 pub use pacing::Pace;
+pub use quirks::{LONGEST_MAP_LIFE, Quirk};
 pub use refusals::{BEHIND_A_REFUSAL, EVERY_SLOT};
-
-pub use session::{Habit, Pending, Role, Session};
+pub use session::{Pending, Role, Session};

@@ -13,7 +13,7 @@ use tenure_orders::{Node, NodeId, Routes};
 use tenure_resp::{Protocol, Reply, Request, SLOT_COUNT, key_slot};
 
 use super::common::{SYNTAX_ERROR, encode, subcommand, unknown_subcommand};
-use crate::client::{Connection, Port};
+use crate::client::{Connection, Port, Quirk};
 use crate::routing::relay_for;
 use crate::state::Front;
 use crate::state::maps::{Form, MapKey};
@@ -25,7 +25,7 @@ pub fn answer(front: &Front, connection: &Connection, request: &Request) -> Byte
     let protocol = connection.session.borrow().protocol;
     let map = |form| {
         if connection.port == Port::Gateway {
-            front.maps.note_given_to(&connection.session.borrow().library);
+            front.acquaintances.note_map(&connection.session.borrow());
             return gateways_map(front, form, protocol, connection);
         }
         if !may_be_a_local_monitor(front, connection) {
@@ -35,8 +35,7 @@ pub fn answer(front: &Front, connection: &Connection, request: &Request) -> Byte
     };
     let (name, arguments) = subcommand(request);
     match (&name[..], &arguments[..]) {
-        // It scans the nodes in this order, and silently skips one that has gone before its turn.
-        (b"slots", []) if connection.session.borrow().is_node_redis() => map(Form::SlotsFromLister),
+        (b"slots", []) if connection.has(Quirk::ScansInOrder) => map(Form::SlotsFromLister),
         (b"slots", []) => map(Form::Slots),
         (b"nodes", []) => map(Form::Nodes),
         (b"shards", []) => map(Form::Shards),
@@ -71,7 +70,7 @@ fn encoded_map(front: &Front, form: Form, protocol: Protocol, connection: &Conne
     let (routes, client) = (front.placement.routes(), connection.address);
     let relay = |slot| Some((slot, routes.relays(slot)[relay_for(routes.relays(slot), slot, client)?]));
     let mut relays = BTreeMap::from_iter(routes.hot_slots().filter_map(relay));
-    if connection.session.borrow().scans_from_first_slot() {
+    if connection.has(Quirk::ScansFromFirstSlot) {
         relays.extend(routes.lister.as_ref().map(|lister| (0, lister.node.id)));
     }
     let relays = relays.into_iter().collect();

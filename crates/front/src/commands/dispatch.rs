@@ -8,8 +8,8 @@ use tenure_resp::{ParseError, Request};
 
 use super::common::{OK, Replied, encode, is, reject};
 use super::{
-    access, blocking, clients, cluster, cluster_scan, databases, functions, greeting, keyed, keyspace,
-    latency, listing, pages, pipelines, scripts, server, session, spanning, subscribing, transaction, watch,
+    access, blocking, clients, cluster, cluster_scan, databases, functions, keyed, keyspace, latency,
+    listing, pages, pipelines, scripts, server, session, spanning, subscribing, transaction, watch,
 };
 use crate::client::{Connection, Role};
 use crate::latency::Timing;
@@ -106,7 +106,7 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
         front.counters.denied_commands.add();
         return replies::answer_now(front, connection, refusal);
     }
-    greeting::note(connection, command, request);
+    connection.note_greeting(command, request);
     if command == Ping {
         pipelines::note_ping(front, connection);
     }

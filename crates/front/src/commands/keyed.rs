@@ -9,7 +9,7 @@ use tenure_host::{hooks, random_below};
 use super::common::{Replied, cross_slot};
 use super::pipelines;
 use crate::channel::can_share;
-use crate::client::{BEHIND_A_REFUSAL, Connection, EVERY_SLOT, Port, Ticket};
+use crate::client::{BEHIND_A_REFUSAL, Connection, EVERY_SLOT, Port, Quirk, Ticket};
 use crate::operation::{Operation, Origin};
 use crate::replies::refuse;
 use crate::routing::moved;
@@ -102,11 +102,8 @@ fn refusal_in_order(
         // Clients follow `MOVED` at once, and so would overtake a request that waits to be tried again.
         Some(earlier) if !refusals.is_past(slot) && !earlier.starts_with(b"-MOVED") => Some(earlier),
         _ if redirection.is_some() => redirection,
-        // After `MOVED`, redis-rs would ask for the map here, and report the close. It sends again what is unanswered.
-        Some(_)
-            if refusals.has_only_redirected(slot)
-                && connection.session.borrow().is_library(&["redis-rs"]) =>
-        {
+        // It sends again what is unanswered.
+        Some(_) if refusals.has_only_redirected(slot) && connection.has(Quirk::AsksWhereRedirected) => {
             connection.cut_short();
             Some(Bytes::new())
         }
@@ -151,7 +148,7 @@ pub async fn in_order(
 ) -> Replied {
     let ticket = connection.last_ticket();
     // It drops a node whose connection has closed, and fails what is unanswered if that was its last.
-    let forgets_node = connection.port == Port::Cluster && connection.session.borrow().is_ioredis();
+    let forgets_node = connection.port == Port::Cluster && connection.has(Quirk::ForgetsNodes);
     let is_barred = {
         let refusals = connection.refusals.borrow();
         let is_exempt = refusals.are_all_redirects() || forgets_node;
@@ -200,7 +197,7 @@ fn redirection(front: &Front, connection: &Connection, slot: u16, work: &Work) -
                 || connection.session.borrow().has_selected()
                 || is_watching(connection, work)
                 || front.sweepers.includes(connection)
-                || slot == 0 && connection.session.borrow().scans_from_first_slot()
+                || slot == 0 && connection.has(Quirk::ScansFromFirstSlot)
                 || front.owes_announcement(connection)
                 || connection.burst.keeps(slot)
                 || pipelines::keeps(front, connection, slot, work);

@@ -15,7 +15,7 @@ use super::common::{OK, Replied, SYNTAX_ERROR, encode, is};
 use super::keyed::in_order;
 use super::pages::{Position, Query, first_slot, read_page};
 use super::{databases, pages, spanning};
-use crate::client::{Connection, EVERY_SLOT, Port};
+use crate::client::{Connection, EVERY_SLOT, Port, Quirk};
 use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask};
 use crate::state::Front;
 use tenure_orders::{Listing, Work};
@@ -136,11 +136,10 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
     Ok(pages::reply(front, connection, next.map(cursor_text), &keys))
 }
 
-/// Every map names a lister. But ioredis drops a node when its connection ends, and fetches no map, so it may keep any one.
+/// Every map names a lister. But a client that forgets nodes may keep any one.
 pub async fn another_lists(front: &Front, connection: &Connection) -> bool {
-    let drops_nodes = connection.session.borrow().is_ioredis();
     let follows_map = connection.port == Port::Cluster && !connection.session.borrow().has_selected();
-    follows_map && !drops_nodes && !front.backend.lists_keys().await
+    follows_map && !connection.has(Quirk::ForgetsNodes) && !front.backend.lists_keys().await
 }
 
 #[cfg(test)]

@@ -9,7 +9,6 @@ mod common;
 mod databases;
 mod dispatch;
 mod functions;
-mod greeting;
 mod keyed;
 mod keyspace;
 mod latency;

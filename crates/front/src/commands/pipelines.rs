@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tenure_host::now;
 
-use crate::client::Connection;
+use crate::client::{Connection, Quirk};
 use crate::state::Front;
 use tenure_orders::Work;
 
@@ -17,14 +17,13 @@ const MAP_FETCH: Duration = Duration::from_secs(1);
 /// For a request that has just been read, and has no place for its reply yet.
 #[inline(always)]
 pub fn note(connection: &Connection, slot: u16, work: &Work) {
-    let session = connection.session.borrow();
     let (has_more, burst) =
         (|| connection.has_untaken_input() || connection.is_readable(), &connection.burst);
-    if session.is_node_redis() {
+    if connection.has(Quirk::PipelinesBySlot) {
         // Its single commands share a connection, and so come in bursts too. But a pipeline has one slot.
         let follows = burst.last_slot.replace(slot) == slot && connection.owes_replies();
         burst.is_pipelined.set(follows || has_more());
-    } else if session.is_blocking_redis_rs() {
+    } else if connection.has(Quirk::PipelinesByNode) {
         let is_pipelined = !matches!(work, Work::Transaction(_)) && !connection.is_alone();
         burst.is_pipelined.set(is_pipelined);
         burst.has_pipelined.update(|has| has || is_pipelined);
@@ -33,7 +32,7 @@ pub fn note(connection: &Connection, slot: u16, work: &Work) {
 
 /// Blocking redis-rs pings each node whenever it has fetched a map.
 pub fn note_ping(front: &Front, connection: &Connection) {
-    if connection.session.borrow().is_blocking_redis_rs() {
+    if connection.has(Quirk::PipelinesByNode) {
         connection.burst.mapped.replace(Some(front.placement.addresses()));
     }
 }
@@ -56,7 +55,7 @@ pub fn take_news(front: &Front, connection: &Connection, slot: u16, work: &Work)
 /// Whether to forward that request. If not, it must be redirected.
 pub fn keeps(front: &Front, connection: &Connection, slot: u16, work: &Work) -> bool {
     let (burst, is_leaving) = (&connection.burst, front.leaving.get());
-    if !connection.session.borrow().is_node_redis() {
+    if !connection.has(Quirk::PipelinesBySlot) {
         // redis-rs spreads a pipeline over nodes, so a node's share can be one command.
         let may_be_share = burst.has_pipelined.get() && !matches!(work, Work::Transaction(_));
         return burst.is_pipelined.get() || may_be_share && !is_leaving;

@@ -8,7 +8,7 @@ use tenure_scripts::{Library, Precompiled};
 
 use super::common::cross_slot;
 use super::keyed;
-use crate::client::Connection;
+use crate::client::{Connection, Quirk};
 use crate::replies;
 use crate::state::Front;
 use tenure_orders::Work;
@@ -19,7 +19,7 @@ pub fn eval(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
         Err(_) => return replies::answer_now(front, connection, cross_slot(front, connection)),
     };
     let prepare =
-        if connection.session.borrow().is_ioredis() { Library::prepare_sent_once } else { Library::prepare };
+        if connection.has(Quirk::SendsScriptsOnce) { Library::prepare_sent_once } else { Library::prepare };
     let eval = prepare(&front.config.scripts, call, &Precompiled::default());
     note_compiling();
     keyed::admit(front, connection, slot, eval.bytes(), Work::Eval(Box::new(eval)));

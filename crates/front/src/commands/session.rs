@@ -8,7 +8,7 @@ use super::access::{log_in, log_out};
 use super::clients::describe;
 use super::common::{OK, SYNTAX_ERROR, encode, protocol_number, subcommand, unknown_subcommand};
 use super::server::COMPATIBLE_VERSION;
-use crate::client::{Connection, Port, Role, Session};
+use crate::client::{Connection, Port, Quirk, Role, Session};
 use crate::state::Front;
 
 const MAX_LABEL_BYTES: usize = 256;
@@ -107,15 +107,11 @@ pub fn client(front: &Front, connection: &Connection, request: &Request) -> Byte
         }),
         (b"setname", [name]) => {
             let reply = set(name, Session::set_name);
-            front.glide_names.learn_from(&connection.session.borrow());
+            front.acquaintances.note_name(&connection.session.borrow());
             reply
         }
         (b"setinfo", [field, text]) if field.eq_ignore_ascii_case(b"lib-name") => {
-            set(text, |session, text| {
-                // The greeting is still going on.
-                session.is_name_repeated |= session.library.is_empty();
-                session.library = text;
-            })
+            set(text, Session::set_library)
         }
         (b"setinfo", [field, text]) if field.eq_ignore_ascii_case(b"lib-ver") => {
             set(text, |session, text| session.library_version = text)
@@ -132,7 +128,9 @@ pub fn client(front: &Front, connection: &Connection, request: &Request) -> Byte
 /// Other libraries ask too. They need no announcement, and redis-py would fetch the map for each connection that got one.
 fn takes_announcements(connection: &Connection) -> bool {
     let session = connection.session.borrow();
-    connection.port == Port::Cluster && session.protocol == Protocol::Resp3 && session.is_node_redis()
+    connection.port == Port::Cluster
+        && session.protocol == Protocol::Resp3
+        && connection.has(Quirk::FailsLeaversRequests)
 }
 
 /// Labels go into lines of space-separated fields.

@@ -11,7 +11,7 @@ use tenure_scripts::Library;
 
 use super::common::{OK, cross_slot, encode, reject};
 use super::{functions, keyed, scripts, server, watch};
-use crate::client::{Connection, Pending};
+use crate::client::{Connection, Pending, Quirk};
 use crate::replies;
 use crate::state::Front;
 use tenure_orders::{ScriptChanges, keep_script};
@@ -65,11 +65,11 @@ pub fn queue(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
             );
         }
     };
+    // It counts on a script that it has sent, whatever became of that transaction.
+    let keeps_script =
+        connection.has(Quirk::SendsScriptsOnce) && call.server_command() == Some(ServerCommand::Eval);
     let queued = {
-        let session = &mut *connection.session.borrow_mut();
-        // ioredis counts on a script that it has sent, whatever became of that transaction.
-        let keeps_script = session.is_ioredis() && call.server_command() == Some(ServerCommand::Eval);
-        let pending = &mut session.transaction;
+        let pending = &mut connection.session.borrow_mut().transaction;
         pending.make_room(request.frame().len(), call.key_count()).map(|()| {
             slot.into_iter().for_each(|slot| pending.touch(slot));
             front.config.scripts.precompile(&call, &mut pending.precompiled);

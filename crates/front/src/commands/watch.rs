@@ -12,11 +12,10 @@ use std::rc::Rc;
 
 use bytes::{Buf, Bytes};
 use tenure_commands::Call;
-use tenure_resp::Protocol;
 
 use super::common::{OK, Replied, cross_slot};
 use super::keyed;
-use crate::client::{Connection, Habit, Pending, Port, Session};
+use crate::client::{Connection, Pending, Session};
 use crate::replies::refuse;
 use crate::routing::{MALFORMED_REPLY, ask};
 use crate::state::Front;
@@ -40,44 +39,10 @@ pub fn breach(session: &Session, pending: &Pending) -> Option<&'static str> {
     }
 }
 
-/// The error for a client that may not watch. redis-rs reconnects unnoticed as a cluster client, and in RESP3.
-/// node-redis's cluster client routes a transaction anew, and redis-py's health check reconnects.
+/// The error for a client that may not watch.
 pub fn prohibition(front: &Front, connection: &Connection) -> Option<Bytes> {
-    let session = connection.session.borrow();
-    let is_cluster = connection.port == Port::Cluster || front.maps.were_given_to(&session.library);
-    if session.always_watches() && session.is_name_repeated {
-        return None;
-    }
-    let is_glide = session.is_glide() || is_cluster && front.glide_names.has_that_of(&session);
-    let may_be_node_redis = session.library.is_empty() && session.habit == Habit::AsksForNotices;
-    let drops_watches = session.is_ioredis()
-        || is_glide
-        || session.is_library(&["redis-rs"]) && (is_cluster || session.protocol == Protocol::Resp3)
-        || (session.is_node_redis() || may_be_node_redis) && is_cluster
-        || session.is_redis_py() && session.habit == Habit::ChecksHealth;
-    drops_watches.then(|| {
-        let (who, otherwise) = if session.always_watches() {
-            ("this client's name is no part of its greeting, so its library", "")
-        } else if may_be_node_redis {
-            (
-                "this client gives no name and greets as node-redis does, whose cluster client",
-                "; if it is not node-redis, send CLIENT SETINFO LIB-NAME with its name",
-            )
-        } else if session.library.is_empty() {
-            (
-                "this client gives no name and greets as ioredis does, which",
-                "; if it is not ioredis, send CLIENT SETINFO LIB-NAME with its name",
-            )
-        } else if is_glide && !session.is_library(&["glide"]) {
-            (
-                "this client greets as GLIDE does, which",
-                "; if it is not GLIDE, do not begin with INFO REPLICATION, nor in RESP3 with PING or READONLY",
-            )
-        } else {
-            ("this client library, as it is set up,", "")
-        };
-        front.encode_error(format_args!("ERR {who} {DANGER}; {REMEDY}{otherwise}"))
-    })
+    let (who, otherwise) = front.acquaintances.loser_of_watches(connection)?;
+    Some(front.encode_error(format_args!("ERR {who} {DANGER}; {REMEDY}{otherwise}")))
 }
 
 pub async fn watch(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use tenure_orders::{PartitionId, Routes};
 
+use crate::client::Quirk;
 use crate::state::Front;
 use crate::state::placement::Presence;
 
@@ -28,9 +29,7 @@ pub fn follow_presences(front: &Front, present: impl Iterator<Item = (PartitionI
 fn retire_barred_pools(front: &Front) {
     let is_here = |slot| front.placement.is_served_here(front.layout.partition_of(slot));
     for connection in front.clients.connections.borrow().values() {
-        if connection.session.borrow().has_few_tries()
-            && connection.refusals.borrow().past_slots().any(is_here)
-        {
+        if connection.has(Quirk::HasFewTries) && connection.refusals.borrow().past_slots().any(is_here) {
             connection.retire();
         }
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tenure_host::{Instant, hooks, now, sleep, spawn};
 
-use crate::client::{Connection, LOOK, Life, Retirement, Timer};
+use crate::client::{Connection, LOOK, Life, Quirk, Retirement, Timer};
 use crate::routing::probe;
 use crate::state::Front;
 
@@ -66,7 +66,9 @@ fn look_for_end_of_burst(front: &Front, connection: &Rc<Connection>, mut retirem
     let is_quiet = *received == before && connection.is_between_requests() && !connection.is_readable();
     *quiet_looks = if is_quiet { *quiet_looks + 1 } else { 0 };
     let long_quiet = if *patience == LEAVERS_PATIENCE { LEAVERS_LONG_QUIET } else { LONG_QUIET };
-    let patience = if connection.session.borrow().minds_a_close() { LONGEST_PATIENCE } else { *patience };
+    let minds_a_close =
+        connection.session.borrow().is_in_transaction() || connection.has(Quirk::ResendsWholePipelines);
+    let patience = if minds_a_close { LONGEST_PATIENCE } else { *patience };
     if !is_quiet && began.elapsed() >= patience {
         return end(front, connection, false);
     }
@@ -84,8 +86,8 @@ fn look_for_end_of_burst(front: &Front, connection: &Rc<Connection>, mut retirem
 
 /// Whether the client can be left for another spell of quiet. One that times each reply by itself gets one for that.
 fn buy_time(connection: &Connection) -> bool {
-    let times_each_reply = connection.session.borrow().is_redis_py();
-    !connection.owes_replies() || times_each_reply && connection.write_one_of_several().unwrap_or(false)
+    !connection.owes_replies()
+        || connection.has(Quirk::TimesEachReply) && connection.write_one_of_several().unwrap_or(false)
 }
 
 fn end(front: &Front, connection: &Rc<Connection>, is_quiet: bool) {

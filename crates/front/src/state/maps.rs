@@ -1,13 +1,11 @@
-//! The current routes's slot maps, encoded, because after a move every client asks at once.
+//! The current routes' slot maps, encoded, because after a move every client asks at once.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tenure_orders::NodeId;
 
-/// Beyond this, any library may have asked.
-const MOST_LIBRARIES: usize = 256;
 const MOST_CACHED_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,22 +29,9 @@ pub struct MapKey {
 #[derive(Default)]
 pub struct Maps {
     encoded: RefCell<BTreeMap<MapKey, Bytes>>,
-    /// Of a gateway: the libraries that have asked it for one. Nothing else tells their cluster clients from their plain ones.
-    libraries: RefCell<BTreeSet<String>>,
 }
 
 impl Maps {
-    pub fn note_given_to(&self, library: &str) {
-        if !library.is_empty() && !self.were_given_to(library) {
-            self.libraries.borrow_mut().insert(library.to_owned());
-        }
-    }
-
-    pub fn were_given_to(&self, library: &str) -> bool {
-        let libraries = self.libraries.borrow();
-        libraries.len() == MOST_LIBRARIES || libraries.contains(library)
-    }
-
     pub fn forget(&self) {
         self.encoded.borrow_mut().clear();
     }

@@ -5,7 +5,6 @@ pub mod channels;
 pub mod counters;
 pub mod doubts;
 pub mod feeds;
-mod glide_names;
 pub mod lanes;
 mod last_writes;
 pub mod maps;
@@ -31,7 +30,6 @@ use self::channels::Channels;
 use self::counters::Counters;
 use self::doubts::Doubts;
 use self::feeds::Feeds;
-use self::glide_names::GlideNames;
 use self::lanes::Lanes;
 use self::last_writes::LastWrites;
 use self::maps::Maps;
@@ -43,7 +41,7 @@ use self::sweepers::Sweepers;
 use self::waiters::Waiters;
 use self::waking::Waking;
 use crate::backend::Backend;
-use crate::client::{Clients, Connection};
+use crate::client::{Acquaintances, Clients, Connection};
 use crate::config::Config;
 use crate::flight::Flight;
 use crate::heat::Heat;
@@ -74,7 +72,7 @@ pub struct Front {
     pub(crate) catalog: CatalogCopy,
     pub(crate) waking: Waking,
     pub(crate) maps: Maps,
-    pub(crate) glide_names: GlideNames,
+    pub(crate) acquaintances: Acquaintances,
     pub(crate) sweepers: Sweepers,
     pub heat: Rc<Heat>,
     pub(crate) counters: Counters,
@@ -107,7 +105,7 @@ impl Front {
             catalog: CatalogCopy::default(),
             waking: Waking::default(),
             maps: Maps::default(),
-            glide_names: GlideNames::default(),
+            acquaintances: Acquaintances::default(),
             sweepers: Sweepers::default(),
             counters: Counters::default(),
             latencies: Latencies::default(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tenure_host::{Instant, now};
 
-use crate::client::Connection;
+use crate::client::{Connection, Quirk};
 
 const LONGEST_USE_OF_A_PAGE: Duration = Duration::from_secs(30);
 
@@ -20,7 +20,7 @@ pub struct Sweepers(RefCell<FxHashMap<IpAddr, Instant>>);
 impl Sweepers {
     pub fn note_page(&self, connection: &Connection) {
         connection.listed_at.set(Some(now()));
-        if is_pooled(connection) {
+        if connection.has(Quirk::ScansByPool) {
             let mut pools = self.0.borrow_mut();
             pools.retain(|_, at| is_in_use(*at));
             pools.insert(connection.address, now());
@@ -29,12 +29,9 @@ impl Sweepers {
 
     pub fn includes(&self, connection: &Connection) -> bool {
         let of_pool = || self.0.borrow_mut().get(&connection.address).copied();
-        if is_pooled(connection) { of_pool() } else { connection.listed_at.get() }.is_some_and(is_in_use)
+        if connection.has(Quirk::ScansByPool) { of_pool() } else { connection.listed_at.get() }
+            .is_some_and(is_in_use)
     }
-}
-
-fn is_pooled(connection: &Connection) -> bool {
-    connection.session.borrow().is_library(&["go-redis"])
 }
 
 fn is_in_use(listed_at: Instant) -> bool {
