@@ -34,7 +34,22 @@ A script's `PUBLISH` may be for any slot. If its owner sent it on, a crash there
 
 A database is a prefix with a hash tag, added as a request is read. Orders, watches and backups needed no change. The price is `DBSIZE`, which must list the partitions of databases that have been used.
 
-Libraries and the setting for events are one hash. Pushing changes would need a channel from every node to its owner, even while nobody uses them. A lease of 200 ms costs only those who do.
+Libraries and the setting for events are one hash. Pushing changes would need a channel from every node to its owner, even while nobody uses them.
+
+The first design gave a front's copy a lease of 200 ms, and answered a change after that long. That was wrong: a machine whose clock stops during a pause wakes with its lease still running.
+Drills that stop a gateway's clock ran a replaced function in 40 seeds of 40, and silently missed an event in 15 of 40. The first drills paused a compute node, and caught no sabotage: such a node is replaced, and drops its clients.
+
+| For functions | |
+|---|---|
+| A read for each call | A pipeline would pay a round trip for each |
+| **A read that began after the call arrived, shared** | It covers all that the connection had sent, and all connections that wait. A lone call pays a round trip |
+
+| For the setting for events | |
+|---|---|
+| A write reads the setting | `SET` would pay while events are off |
+| The change is told to every owner | A deposed owner can acknowledge it, and a new one has not heard |
+| Every change disconnects subscribers | Programs that subscribe and then set it would lose their first events |
+| **Save, pause, mark; a front that finds the mark before it has followed disconnects its subscribers** | Two operations on one key decide who was first, and no clock does |
 
 ## What failed
 

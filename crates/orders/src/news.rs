@@ -78,6 +78,7 @@ pub enum Listening {
     /// Sets how many clients want each topic. Replies whether the feed is open.
     Tune {
         feed: u64,
+        events: WantedEvents,
         topics: Vec<(Topic, u32)>,
     },
     Close {
@@ -169,7 +170,7 @@ impl Listening {
     pub(crate) fn put(&self, output: &mut BytesMut) {
         let (form, feed, topics) = match self {
             Listening::Open { feed, topics, .. } => (0, feed, &topics[..]),
-            Listening::Tune { feed, topics } => (1, feed, &topics[..]),
+            Listening::Tune { feed, topics, .. } => (1, feed, &topics[..]),
             Listening::Close { feed } => (2, feed, &[][..]),
             Listening::Count { kind, name } => {
                 output.put_slice(&[3, *kind as u8, name.is_some().into()]);
@@ -178,9 +179,11 @@ impl Listening {
         };
         output.put_u8(form);
         output.put_u64_le(*feed);
-        if let Listening::Open { after, events, .. } = self {
+        if let Listening::Open { after, .. } = self {
             output.put_u8(after.is_some().into());
             output.put_u32_le(after.unwrap_or_default());
+        }
+        if let Listening::Open { events, .. } | Listening::Tune { events, .. } = self {
             events.put(output);
         }
         for (topic, count) in topics {
@@ -198,7 +201,11 @@ impl Listening {
                 events: WantedEvents::take(&mut input)?,
                 topics: take_topics(input)?,
             },
-            1 => Listening::Tune { feed: input.try_get_u64_le()?, topics: take_topics(input)? },
+            1 => Listening::Tune {
+                feed: input.try_get_u64_le()?,
+                events: WantedEvents::take(&mut input)?,
+                topics: take_topics(input)?,
+            },
             2 => Listening::Close { feed: input.try_get_u64_le()? },
             3 => Listening::Count {
                 kind: Kind::take(&mut input)?,

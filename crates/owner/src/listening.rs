@@ -175,7 +175,8 @@ impl<N: Neighbour> Owner<N> {
                 board.open(feed, caller, after, events.events, topics);
                 feed
             }
-            Listening::Tune { feed, ref topics } => {
+            Listening::Tune { feed, events, ref topics } => {
+                self.want_events(events);
                 board.tune(feed, topics);
                 feed
             }

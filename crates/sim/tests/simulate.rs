@@ -62,6 +62,8 @@ const SABOTAGES: &[&str] = &[
     "S34.gap",
     "S35.backlog",
     "S35.gap",
+    "S39",
+    "S46",
     "S21.refused",
     "S22",
     "S27",

@@ -85,6 +85,9 @@ pub struct Connection {
     pub backlog: Backlog,
     pub pacing: Pacing,
     pub publishing: Publishing,
+    /// How many bytes had come when a read of the catalog was asked for, and how that went. It serves no request behind a
+    /// barrier.
+    pub catalog_read: RefCell<Option<(u64, Result<(), Bytes>)>>,
     pub closed: Signal,
     /// Its front's.
     flight: Rc<Flight>,
@@ -130,6 +133,7 @@ impl Connection {
             backlog: Backlog::default(),
             pacing: Pacing::default(),
             publishing: Publishing::default(),
+            catalog_read: RefCell::default(),
             closed: Signal::default(),
             flight,
             parked: Cell::new(None),

@@ -207,6 +207,7 @@ impl Connection {
     }
 
     pub fn raise_barrier(&self) {
+        self.catalog_read.take();
         self.intake.update(|intake| if intake == Intake::Open { Intake::Barrier } else { intake });
     }
 

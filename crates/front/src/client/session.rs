@@ -34,8 +34,6 @@ pub struct Session {
     /// What the front holds for its subscriptions, and for a command that is blocked.
     pub subscribed_bytes: usize,
     pub waiting_bytes: usize,
-    /// For the request that was parked until the catalog had been read.
-    pub catalog_renewal: Option<Result<(), Bytes>>,
     pub name: String,
     pub library: String,
     pub library_version: String,

@@ -178,7 +178,7 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
         Watch => return defer(front, connection, call, watch::watch),
         Eval if functions::is_call(&call) => return functions::call(front, connection, call),
         Eval => return scripts::eval(front, connection, call),
-        Exec => return transaction::exec(front, connection),
+        Exec => return transaction::exec(front, connection, &call),
         Peer => {
             let is_logged_in = connection.session.borrow().role != Role::Anonymous;
             if let Some(stream) = front.clients.close(connection) {

@@ -17,28 +17,32 @@ use crate::routing::{ask_as, catalog};
 use crate::state::Front;
 use crate::state::catalog::Catalog;
 
-/// The catalog, for a request that has just been read or unparked. If the front's copy is too old, the request is parked
-/// until that has been renewed.
+/// The catalog, for a request that has just been read or unparked. Unless a read of it has begun since the request arrived,
+/// the request is parked for one. That serves the rest of its pipeline too.
 pub fn catalog_for(
     front: &Rc<Front>,
     connection: &Rc<Connection>,
     call: &Call,
 ) -> Option<Result<Rc<Catalog>, Bytes>> {
-    let renewal = connection.session.borrow_mut().catalog_renewal.take();
-    let renewed = renewal.map(|outcome| outcome.map(|()| front.catalog.latest.borrow().clone()));
-    let found = renewed.or_else(|| catalog::at_hand(front).map(Ok));
-    if found.is_none() {
-        // A place that gets no bytes keeps the connection waiting.
-        let ticket = connection.reserve(0, false);
-        connection.park(call.clone());
-        let (front, connection) = (front.clone(), connection.clone());
-        spawn(async move {
-            let outcome = catalog::current(&front).await.map(drop);
-            connection.session.borrow_mut().catalog_renewal = Some(outcome);
-            replies::answer(&front, &connection, ticket, Bytes::new());
-        });
+    let (received, untaken) = {
+        let input = connection.input.borrow();
+        (input.received_bytes(), input.bytes() as u64)
+    };
+    if let Some((covered, outcome)) = &*connection.catalog_read.borrow()
+        && received - untaken <= *covered
+    {
+        return Some(outcome.clone().map(|()| front.catalog.latest.borrow().clone()));
     }
-    found
+    // A place that gets no bytes keeps the connection waiting.
+    let ticket = connection.reserve(0, false);
+    connection.park(call.clone());
+    let (front, connection) = (front.clone(), connection.clone());
+    spawn(async move {
+        let outcome = catalog::current(&front).await.map(drop);
+        connection.catalog_read.replace(Some((received, outcome)));
+        replies::answer(&front, &connection, ticket, Bytes::new());
+    });
+    None
 }
 
 pub fn is_call(call: &Call) -> bool {

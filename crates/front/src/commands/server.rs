@@ -74,10 +74,7 @@ pub async fn config(front: &Rc<Front>, connection: &Connection, call: &Call) -> 
                 "ERR CONFIG SET failed (possibly related to argument '{EVENTS}') - Invalid event class character. Use 'Ag$lshzxeKEtmdn'."
             ))
         })?;
-        let field = || (EVENTS.into(), Some(events.to_string().into()));
-        return catalog::change(front, |now| Ok(Vec::from_iter((now.events != events).then(field))))
-            .await
-            .map(|()| OK);
+        return crate::news::set_events(front, events).await.map(|()| OK);
     }
     let names_events =
         |text: &[u8]| Pattern::new(&text.to_ascii_lowercase()).is_ok_and(|it| it.matches(EVENTS.as_bytes()));

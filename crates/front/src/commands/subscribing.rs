@@ -10,7 +10,7 @@ use bytes::{Bytes, BytesMut};
 use futures_util::future::select;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_commands::{Call, Pattern, Rejection};
-use tenure_host::{sleep, spawn, timeout};
+use tenure_host::{spawn, timeout};
 use tenure_orders::Work;
 use tenure_orders::news::{Kind, Listening, MOST_PATTERNS, MOST_TOPIC_BYTES, Topic};
 use tenure_resp::{Reply, key_slot};
@@ -19,7 +19,7 @@ use super::common::{Replied, encode, subcommand, unknown_subcommand};
 use crate::client::Connection;
 use crate::news::{self, Confirmations};
 use crate::replies;
-use crate::routing::{MALFORMED_REPLY, ask, catalog};
+use crate::routing::{MALFORMED_REPLY, ask};
 use crate::state::Front;
 use crate::state::subscriptions::{Audience, Subscription};
 
@@ -81,11 +81,7 @@ pub fn subscribe(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) {
     spawn(async move {
         let confirm = async {
             if topics.iter().any(Topic::may_get_events) {
-                while catalog::current(&front).await.is_err() {
-                    sleep(catalog::LEASE).await;
-                }
-                // The owners answer for the feeds only after they have heard this.
-                news::ask_for_events(&front);
+                news::await_setting(&front).await;
                 confirmations.ask_again();
             }
             confirmations.wait().await;

@@ -36,13 +36,6 @@ pub fn queue(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
         connection.session.borrow_mut().transaction.abort();
         replies::answer_now(front, connection, error);
     };
-    if functions::is_call(&call) {
-        match functions::catalog_for(front, connection, &call) {
-            Some(Ok(_)) => {}
-            Some(Err(error)) => return abort(error),
-            None => return,
-        }
-    }
     let slot = match call.server_command() {
         None | Some(ServerCommand::Eval) => match scripts::slot_of(&call) {
             Ok(slot) => slot,
@@ -89,9 +82,16 @@ pub fn queue(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
 }
 
 /// A client that is in the wrong place, and watches nothing, hears so from `EXEC`. Nothing was applied then.
-pub fn exec(front: &Rc<Front>, connection: &Rc<Connection>) {
+pub fn exec(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) {
     if !connection.session.borrow().transaction.is_open() {
         return reject(front, connection, "ERR EXEC without MULTI");
+    }
+    if connection.session.borrow().transaction.queued.iter().flatten().any(functions::is_call) {
+        let Some(catalog) = functions::catalog_for(front, connection, call) else { return };
+        if let Err(error) = catalog {
+            begin_or_drop(front, connection, ServerCommand::Discard);
+            return replies::answer_now(front, connection, error);
+        }
     }
     let mut pending = std::mem::take(&mut connection.session.borrow_mut().transaction);
     let watch_has_failed = connection.refusals.borrow_mut().take_failed_watch() || pending.is_watch_broken;

@@ -55,9 +55,14 @@ fn end(feed: &Feed, state: State) {
 
 fn tell_of_gap(front: &Front, feed: &Feed) {
     feed.confirmed.set(0);
-    let (topics, audiences) = (feed.topics.borrow(), front.subscriptions.by_topic.borrow());
+    disconnect(front, feed.topics.borrow().keys());
+}
+
+/// Tells the topics' subscribers that they may have missed something.
+pub(super) fn disconnect<'a>(front: &Front, topics: impl Iterator<Item = &'a Topic>) {
+    let audiences = front.subscriptions.by_topic.borrow();
     for subscription in
-        topics.keys().filter_map(|topic| audiences.get(topic)).flat_map(|it| it.subscriptions.values())
+        topics.filter_map(|topic| audiences.get(topic)).flat_map(|it| it.subscriptions.values())
     {
         if subscription.is_confirmed && !subscription.connection.is_ending() && !hooks::sabotaged("S35.gap") {
             hooks::probe("front: a subscriber was told of a gap");

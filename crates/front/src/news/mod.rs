@@ -1,5 +1,6 @@
 //! Feeds of news from owners, for clients that have subscribed or are blocked, and the way out for messages.
 
+mod events;
 mod hearing;
 mod publishing;
 mod tuning;
@@ -8,13 +9,14 @@ use std::rc::Rc;
 
 use tenure_host::spawn;
 
+pub use self::events::{await_setting, set_events};
 pub use self::hearing::{hear, note_break};
 pub use self::publishing::publish;
-pub use self::tuning::{Confirmations, ask_for_events, is_everywhere, partitions_of, set_topic};
+pub use self::tuning::{Confirmations, is_everywhere, partitions_of, set_topic};
 use crate::state::Front;
 
 pub fn start(front: &Rc<Front>) {
     spawn(tuning::look_after_feeds(front.clone()));
-    spawn(tuning::keep_events_coming(front.clone()));
+    spawn(events::follow_setting(front.clone()));
     spawn(publishing::publish_for_committed(front.clone()));
 }

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use futures_util::future::select;
 use tenure_host::{hooks, now, sleep, sleep_until, spawn, timeout};
-use tenure_orders::news::{Kind, Listening, Topic, WantedEvents};
-use tenure_orders::wire::Notice;
+use tenure_orders::news::{Kind, Listening, Topic};
 use tenure_orders::{PartitionId, Work};
 use tenure_resp::{Value, key_slot};
 
+use super::events::{ask_for_events, wanted_events};
 use super::hearing::break_off;
-use crate::routing::{ask, catalog};
+use crate::routing::ask;
 use crate::state::Front;
 use crate::state::feeds::{Feed, State};
 
@@ -44,6 +44,12 @@ pub fn partitions_of(front: &Front, topic: &Topic) -> Vec<PartitionId> {
 pub struct Confirmations(BTreeMap<PartitionId, (Rc<Feed>, u64)>);
 
 impl Confirmations {
+    pub fn of_feeds_with(front: &Front, is_wanted: fn(&Topic) -> bool) -> Confirmations {
+        let feeds = front.feeds.borrow();
+        let wanted = feeds.values().filter(|feed| feed.topics.borrow().keys().any(is_wanted));
+        Confirmations(wanted.map(|feed| (feed.partition, (feed.clone(), feed.check()))).collect())
+    }
+
     pub fn ask_again(&mut self) {
         self.0.values_mut().for_each(|(feed, wanted)| *wanted = feed.check());
     }
@@ -83,7 +89,7 @@ async fn keep_tuned(front: Rc<Front>, feed: Rc<Feed>) {
             topics.iter().filter(|(it, _)| it.kind == Kind::Key).map(|(it, _)| it.name.clone()),
         );
         let listening = if let State::Open { .. } = before {
-            Listening::Tune { feed: id, topics }
+            Listening::Tune { feed: id, events: wanted_events(&front), topics }
         } else {
             id = tenure_host::random() as u64;
             feed.id.set(Some(id));
@@ -159,40 +165,6 @@ pub(super) async fn look_after_feeds(front: Rc<Front>) {
             for name in front.waiters.forget_idle() {
                 set_topic(&front, &Topic { kind: Kind::Key, name }, 0, &mut Confirmations::default());
             }
-        }
-    }
-}
-
-fn wanted_events(front: &Front) -> WantedEvents {
-    let catalog = front.catalog.latest.borrow();
-    let wanted = WantedEvents { version: catalog.version, events: catalog.events.in_effect() };
-    if front.subscriptions.for_events.get() > 0 { wanted } else { WantedEvents::default() }
-}
-
-/// S38: every node is asked, since one must make a partition's events from the moment that it arrives.
-pub fn ask_for_events(front: &Front) {
-    let wanted = wanted_events(front);
-    if wanted == WantedEvents::default() {
-        return;
-    }
-    front.backend.want_events(wanted);
-    for node in front.routes().nodes.iter().filter(|node| node.alive && node.id != front.config.id) {
-        if let Some(channel) = front.channels.peer(node.id, &front.placement) {
-            channel.notices.borrow_mut().retain(|notice| !matches!(notice, Notice::Events(_)));
-            channel.notify(Notice::Events(wanted));
-        }
-    }
-}
-
-pub(super) async fn keep_events_coming(front: Rc<Front>) {
-    let mut asked = WantedEvents::default();
-    loop {
-        front.topics_changed.until(|| front.subscriptions.for_events.get() > 0).await;
-        if timeout(catalog::LEASE / 2, front.catalog.was_read.notified()).await.is_none() {
-            _ = catalog::renew(&front).await;
-        }
-        if std::mem::replace(&mut asked, wanted_events(&front)) != asked {
-            ask_for_events(&front);
         }
     }
 }

@@ -1,26 +1,21 @@
 //! Reading and changing the catalog.
 //!
-//! S39: a front relies on its copy for one lease from when it asked for it, and a change is answered one lease after it was
-//! saved. So whatever begins after that answer sees the change, and a front that needs no catalog never reads it.
+//! S39: a command that depends on the catalog uses a read of its version that began after the command arrived. All that
+//! wait share the next read. A front that needs no catalog never reads it.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use tenure_commands::{Call, Database};
-use tenure_host::{now, sleep, spawn};
+use tenure_host::{hooks, spawn};
 use tenure_orders::{Step, Transaction, Work};
 use tenure_resp::{Request, Value, key_slot};
 
 use super::{MALFORMED_REPLY, ask};
 use crate::state::Front;
 use crate::state::catalog::{Catalog, VERSION, version_in};
-
-pub const LEASE: Duration = Duration::from_millis(200);
-/// For clocks that run at different rates, and for fronts to pass a setting on to owners.
-const MARGIN: Duration = Duration::from_millis(50);
 
 /// Fields to set, or with `None` to remove.
 pub type Changes = Vec<(Bytes, Option<Bytes>)>;
@@ -38,44 +33,29 @@ pub async fn run(front: &Rc<Front>, command: &str, arguments: &[&[u8]]) -> Resul
     ask(front, key_slot(&key()), Work::Call(call(command, arguments))).await
 }
 
-/// The copy, if its lease runs. One that is in use is renewed before that ends.
-pub fn at_hand(front: &Rc<Front>) -> Option<Rc<Catalog>> {
-    let age = front.catalog.read_at.get()?.elapsed();
-    if age >= LEASE / 2 {
-        begin_reading(front);
-    }
-    (age < LEASE).then(|| front.catalog.latest.borrow().clone())
-}
-
+/// The catalog as it was at some moment after this call.
 pub async fn current(front: &Rc<Front>) -> Result<Rc<Catalog>, Bytes> {
-    let (copy, asked_at) = (&front.catalog, now());
-    while copy.read_at.get().is_none_or(|read_at| read_at + LEASE <= asked_at) {
-        renew(front).await?;
+    let copy = &front.catalog;
+    let is_being_read = copy.reads_wanted.get() > copy.reads_done.get();
+    let wanted = copy.reads_done.get() + 1 + u64::from(is_being_read && !hooks::sabotaged("S39"));
+    copy.reads_wanted.set(wanted);
+    if is_being_read {
+        hooks::probe("front: a command waited for the next read of the catalog");
+    } else {
+        spawn(read_while_wanted(front.clone()));
     }
-    Ok(copy.latest.borrow().clone())
+    copy.was_read.until(|| copy.reads_done.get() >= wanted).await;
+    copy.failure.borrow().clone().map_or_else(|| Ok(copy.latest.borrow().clone()), Err)
 }
 
-pub async fn renew(front: &Rc<Front>) -> Result<(), Bytes> {
-    begin_reading(front);
-    front.catalog.was_read.notified().await;
-    front.catalog.failure.borrow().clone().map_or(Ok(()), Err)
-}
-
-fn begin_reading(front: &Rc<Front>) {
-    if front.catalog.is_being_read.replace(true) {
-        return;
-    }
-    let front = front.clone();
-    spawn(async move {
-        let (copy, began) = (&front.catalog, now());
-        let outcome = read(&front).await.map(|catalog| {
-            copy.latest.replace(catalog);
-            copy.read_at.set(Some(began));
-        });
+async fn read_while_wanted(front: Rc<Front>) {
+    let copy = &front.catalog;
+    while copy.reads_done.get() < copy.reads_wanted.get() {
+        let outcome = read(&front).await.map(|catalog| copy.latest.replace(catalog));
         copy.failure.replace(outcome.err());
-        copy.is_being_read.set(false);
+        copy.reads_done.update(|count| count + 1);
         copy.was_read.notify();
-    });
+    }
 }
 
 async fn read(front: &Rc<Front>) -> Result<Rc<Catalog>, Bytes> {
@@ -92,7 +72,7 @@ async fn read(front: &Rc<Front>) -> Result<Rc<Catalog>, Bytes> {
 /// Makes the changes that `plan` gives for the catalog as it is then.
 pub async fn change(
     front: &Rc<Front>,
-    plan: impl Fn(&Catalog) -> Result<Changes, Bytes>,
+    mut plan: impl FnMut(&Catalog) -> Result<Changes, Bytes>,
 ) -> Result<(), Bytes> {
     let slot = key_slot(&key());
     loop {
@@ -104,7 +84,7 @@ pub async fn change(
         let catalog = read(front).await?;
         let mut changes = plan(&catalog)?;
         if changes.is_empty() {
-            break;
+            return Ok(());
         }
         // It goes on rising even if an older catalog has been restored.
         let version = front.backend.time_ms().max(catalog.version + 1);
@@ -117,9 +97,7 @@ pub async fn change(
         let transaction = Transaction::new(vec![(key(), watched)], steps.collect());
         if let Some(replies) = ask(front, slot, Work::Transaction(Arc::new(transaction))).await?.as_array() {
             replies.iter().try_for_each(|reply| reply.as_integer().map(drop)).ok_or(MALFORMED_REPLY)?;
-            break;
+            return Ok(());
         }
     }
-    sleep(LEASE + MARGIN).await;
-    Ok(())
 }

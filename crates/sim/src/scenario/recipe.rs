@@ -322,6 +322,8 @@ impl Recipe {
             "S11.field" => Recipe::Drill(Drill::ExpiredField),
             "S33.session" | "S33.place" => Recipe::Drill(Drill::UndeclaredKeys),
             "S34.next" | "S34.gap" => Recipe::Drill(Drill::BlockedClients),
+            "S39" => Recipe::Drill(Drill::ReplacedFunction),
+            "S46" => Recipe::Drill(Drill::NewEvents),
             "S35.backlog" | "S35.gap" => Recipe::Drill(Drill::Subscribers),
             "S11.own_clock" => Recipe::Drill(Drill::WrongClock),
             "S11.paused" => Recipe::Drill(Drill::StoppedClock),

@@ -1,7 +1,7 @@
 use std::fs;
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tenure_conformance::Server;
 use tenure_fleet::{Client, NodeId, Reply};
@@ -134,12 +134,7 @@ fn numbered_databases_and_libraries_are_restored_and_not_overwritten_unasked() {
         restored.ask(&["SELECT", &database]);
         assert_eq!(restored.ask(&["GET", "trip"]).value.as_text(), Some(&*database));
     }
-    // S39: a node may rely on its older copy of the catalog for a moment.
-    let deadline = Instant::now() + Duration::from_secs(30);
-    while restored.ask(&["FCALL", "fare", "0"]).value != Value::Integer(12) {
-        assert!(Instant::now() < deadline, "the library is missing");
-        sleep(Duration::from_millis(20));
-    }
+    assert_eq!(restored.ask(&["FCALL", "fare", "0"]).value, Value::Integer(12));
     for (database, keys) in [("15", 1), ("0", 0)] {
         restored.ask(&["SELECT", database]);
         assert_eq!(restored.ask(&["DBSIZE"]).value, Value::Integer(keys));

@@ -1,16 +1,16 @@
-//! Drills of S34 to S36. Clients wait and listen at one node, while the pool's only partition goes from owner to owner.
+//! Drills of S34 to S36, S39 and S46. Clients wait and listen at one node, while the pool's only partition goes from owner to owner.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{try_join, try_join_all, try_join3};
+use futures_util::future::{join, try_join, try_join_all, try_join3};
 use tenure_host::sleep;
 use tenure_resp::Value;
 
 use crate::scenario::cluster::{Cluster, ComputeNode};
 use crate::workload::{Client, Habits};
-use crate::world::Death;
+use crate::world::{Death, Process};
 
 const PATIENCE: Duration = Duration::from_secs(20);
 
@@ -49,8 +49,17 @@ impl Stage {
 
     /// Returns the next thing that the client hears.
     async fn say(&self, client: &mut Client, command: &str) -> Option<Value> {
-        let address = format!("{}{}", self.front.process.machine.ip(), Client::ANY_KEY_PORT);
-        client.exchange(&address, vec![command.split(' ').map(Vec::from).collect()]).await.pop()
+        say_at(&address_of(&self.front), client, command).await
+    }
+
+    /// A compute node that pauses is replaced, and drops its clients. A gateway goes on.
+    async fn start_gateway(&self) -> (Rc<Process>, String) {
+        let gateway = self.cluster.start_gateway(self.cluster.new_machine());
+        let address = format!("{}{}", gateway.machine.ip(), Client::GATEWAY_PORT);
+        while say_at(&address, &mut self.client(), "DEL key").await != Some(Value::Integer(0)) {
+            sleep(Duration::from_millis(20)).await;
+        }
+        (gateway, address)
     }
 
     /// Returns once the owner has gone, or has lost its connections several times.
@@ -74,6 +83,14 @@ impl Stage {
         }
         sleep(Duration::from_millis(if is_planned { 500 } else { 2000 })).await;
     }
+}
+
+fn address_of(node: &ComputeNode) -> String {
+    format!("{}{}", node.process.machine.ip(), Client::ANY_KEY_PORT)
+}
+
+async fn say_at(address: &str, client: &mut Client, command: &str) -> Option<Value> {
+    client.exchange(address, vec![command.split(' ').map(Vec::from).collect()]).await.pop()
 }
 
 fn number_in(reply: &Value) -> Option<u64> {
@@ -158,4 +175,54 @@ pub async fn listen_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> 
         Ok(())
     };
     try_join3(listen, publish, faults).await.map(drop)
+}
+
+/// A library is replaced while a front's clock stands still. The front may have a read of the old one in flight.
+pub async fn call_after_a_pause(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let (stage, world) = (Stage::start(cluster).await, &cluster.world);
+    let (gateway, address) = stage.start_gateway().await;
+    let (mut loader, mut early, mut late) = (stage.client(), stage.client(), stage.client());
+    for version in 0..6 {
+        let (owner, stall) = (stage.owner.process.machine, Duration::from_millis(450));
+        world.network.stall_connections(world, owner, gateway.machine, stall);
+        let replace_and_call = async {
+            sleep(world.dice.millis(1..=10)).await;
+            gateway.stop_clock(world, Duration::from_millis(400));
+            let function = format!("redis.register_function('f',function()return({version})end)");
+            let load = format!("FUNCTION LOAD REPLACE #!lua\tname=it\n{function}");
+            say_at(&address_of(&stage.owner), &mut loader, &load)
+                .await
+                .filter(|it| it.as_text() == Some("it"))?;
+            say_at(&address, &mut late, "FCALL f 0").await?.as_integer()
+        };
+        let (_, ran) = join(say_at(&address, &mut early, "FCALL f 0"), replace_and_call).await;
+        if ran.is_some_and(|ran| ran != version) {
+            return Err(format!("version {ran:?} of a function ran after {version} had been loaded"));
+        }
+    }
+    Ok(())
+}
+
+/// Events are turned on behind a subscriber. It must get them, or be disconnected if its front was paused.
+pub async fn listen_for_new_events(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let (stage, world) = (Stage::start(cluster).await, &cluster.world);
+    let (gateway, address) = stage.start_gateway().await;
+    let (mut subscriber, mut writer, is_paused) = (stage.client(), stage.client(), world.dice.one_in(2));
+    say_at(&address, &mut subscriber, "SUBSCRIBE __keyevent@0__:set").await;
+    if is_paused {
+        sleep(world.dice.millis(0..=200)).await;
+        gateway.stop_clock(world, world.dice.millis(300..=900));
+    }
+    for command in ["CONFIG SET notify-keyspace-events E$", "SET 7 value"] {
+        let reply = say_at(&address_of(&stage.owner), &mut writer, command).await;
+        if reply.as_ref().and_then(Value::as_text) != Some("OK") {
+            return Err(format!("{command} got {reply:?}"));
+        }
+    }
+    sleep(Duration::from_secs(3)).await;
+    match say_at(&address, &mut subscriber, "PING").await {
+        None if is_paused => Ok(()),
+        Some(heard) if number_in(&heard) == Some(7) => Ok(()),
+        heard => Err(format!("in place of an event, a subscriber got {heard:?}")),
+    }
 }

@@ -171,6 +171,10 @@ pub enum Drill {
     BlockedClients,
     /// A drill: a client has subscribed while its channel's owner leaves or fails
     Subscribers,
+    /// A drill: a function is replaced while a node's clock stands still
+    ReplacedFunction,
+    /// A drill: keyspace events are turned on while a subscriber's node is paused
+    NewEvents,
     /// A drill: a gateway's client times out and resends, and then the answers to its reads and writes are lost
     BehindAGateway,
     /// A drill: values with pages are changed, read, moved and replaced, while owners change
@@ -209,7 +213,7 @@ impl Drill {
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
             NewerSeats => None,
-            UndeclaredKeys | BlockedClients | Subscribers => None,
+            UndeclaredKeys | BlockedClients | Subscribers | ReplacedFunction | NewEvents => None,
             ScatteredShrinking | ExpiredField | Feed => None,
             Overlaps => Some(2),
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove => Some(2),
@@ -348,6 +352,8 @@ impl Drill {
             Drill::UndeclaredKeys => reaching::transfer_between_undeclared_keys(cluster).await,
             Drill::BlockedClients => listening::pop_through_faults(cluster).await,
             Drill::Subscribers => listening::listen_through_faults(cluster).await,
+            Drill::ReplacedFunction => listening::call_after_a_pause(cluster).await,
+            Drill::NewEvents => listening::listen_for_new_events(cluster).await,
             Drill::Merges => merges::merge_through_crashes(cluster).await,
             Drill::Pages => pages::keep_pages_with_their_heads(cluster).await,
             Drill::CutFrees => cluster.cast(&Cues::default(), stranding::lose_every_write).await,
