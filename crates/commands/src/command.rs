@@ -21,6 +21,7 @@ pub enum Access {
 /// themselves. Only `Watch` and `Eval` have keys, though clients route by a cursor or a sharded channel as if that were one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ServerCommand {
+    Acl,
     Asking,
     Auth,
     Client,

@@ -344,6 +344,7 @@ pub(crate) const ROWS: &[Command] = &[
     server("cluster", "clusterscan", -2, Server::ClusterScan, "List the whole cluster's keys, a page at a time"),
     server("cluster", "readonly", 1, Server::ReadMode, "Accepted; no effect"),
     server("cluster", "readwrite", 1, Server::ReadMode, "Accepted; no effect"),
+    server("server", "acl", -2, Server::Acl, "Describe users and their rights"),
     server("server", "command", -1, Server::Command, "Describe the commands"),
     server("server", "config", -2, Server::Config, "Read the settings that tools ask for"),
     server("server", "dbsize", 1, Server::DbSize, "Count this node's keys"),

@@ -1,15 +1,17 @@
 //! Who a connection is, and what that lets it do.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_commands::ServerCommand;
+use tenure_commands::{Call, ServerCommand};
 use tenure_host::now;
 use tenure_resp::Request;
 use tenure_verbs::{LoginDelay, Secrets};
 
 use super::common::is;
 use crate::client::{Connection, Role};
+use crate::replies;
 use crate::state::Front;
 
 /// Makes the connection what a new one is.
@@ -78,13 +80,9 @@ fn login_delay<'a>(front: &'a Front, connection: &Connection) -> LoginDelay<'a> 
 }
 
 /// The refusal, if the command destroys data wholesale or reaches other clients, and the connection is no admin's.
-pub(super) fn refusal(
-    front: &Front,
-    connection: &Connection,
-    command: ServerCommand,
-    request: &Request,
-) -> Option<Bytes> {
-    let name = match command {
+pub(super) fn refusal(front: &Front, connection: &Connection, call: &Call) -> Option<Bytes> {
+    let request = call.request();
+    let name = match call.server_command()? {
         ServerCommand::FlushAll if is(request, 0, "flushdb") => "flushdb",
         ServerCommand::FlushAll => "flushall",
         ServerCommand::SlowLog => "slowlog",
@@ -98,4 +96,14 @@ pub(super) fn refusal(
              log in with a password from the node's --admin-password-file"
         ))
     })
+}
+
+pub(super) fn deny(front: &Front, connection: &Rc<Connection>, refusal: Bytes) {
+    front.counters.denied_commands.add();
+    connection.session.borrow_mut().transaction.abort();
+    replies::answer_now(front, connection, refusal);
+}
+
+pub(super) fn may_be_gateway(connection: &Connection) -> bool {
+    connection.session.borrow().role != Role::Anonymous
 }

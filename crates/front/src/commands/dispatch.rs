@@ -8,7 +8,7 @@ use tenure_resp::{ParseError, Request};
 
 use super::common::{OK, Replied, encode, is, reject};
 use super::{
-    access, blocking, clients, cluster, cluster_scan, databases, functions, keyed, keyspace, latency,
+    access, acl, blocking, clients, cluster, cluster_scan, databases, functions, keyed, keyspace, latency,
     listing, pages, pipelines, scripts, server, session, spanning, subscribing, transaction, watch,
 };
 use crate::client::{Connection, Role};
@@ -73,6 +73,9 @@ fn run_any(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
     if !logged_in && !matches!(command, Some(Auth | Hello | Peer | Quit | Reset)) {
         return reject(front, connection, "NOAUTH Authentication required.");
     }
+    if let Some(refusal) = access::refusal(front, connection, &call) {
+        return access::deny(front, connection, refusal);
+    }
     if only_listens && !matches!(command, Some(Subscribe | Unsubscribe | Ping | Quit | Reset)) {
         let (name, allowed) =
             (call.command().name, "(P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET");
@@ -102,10 +105,6 @@ fn run_any(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
 fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: ServerCommand, call: Call) {
     use ServerCommand::*;
     let request = call.request();
-    if let Some(refusal) = access::refusal(front, connection, command, request) {
-        front.counters.denied_commands.add();
-        return replies::answer_now(front, connection, refusal);
-    }
     connection.note_greeting(command, request);
     if command == Ping {
         pipelines::note_ping(front, connection);
@@ -152,6 +151,7 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
         Client if is(request, 1, "list") => return defer(front, connection, call, clients::list),
         Client if is(request, 1, "kill") => return defer(front, connection, call, clients::kill),
         Client => session::client(front, connection, request),
+        Acl => acl::answer(front, connection, request),
         Cluster => cluster::answer(front, connection, request),
         Command => encode(front, connection, |reply| describe_commands(request, reply)),
         Config => return defer(front, connection, call, server::config),
@@ -180,7 +180,7 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
         Eval => return scripts::eval(front, connection, call),
         Exec => return transaction::exec(front, connection, &call),
         Peer => {
-            let is_logged_in = connection.session.borrow().role != Role::Anonymous;
+            let is_logged_in = access::may_be_gateway(connection);
             if let Some(stream) = front.clients.close(connection) {
                 let admission = front.backend.admit_peer(stream.into(), request.clone(), is_logged_in);
                 spawn(async { _ = admission.await });

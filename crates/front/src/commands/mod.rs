@@ -1,6 +1,7 @@
 //! What is done with each request: keyed commands are admitted or redirected, and the rest are answered here.
 
 mod access;
+mod acl;
 mod blocking;
 mod clients;
 mod cluster;
