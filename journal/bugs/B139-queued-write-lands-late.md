@@ -19,3 +19,9 @@
 - **Second fix.** The third way, with a bound: the write keeps its place while its front is asked, and only its own key's writes wait, for 0.5 s at most (S22). [The decision](../late-writes.md#asking-the-front) has the reasons.
   `a_write_to_a_key_that_others_write_is_never_trusted_after_its_client_has_gone` fails on 9493c1a, with a time-out of 450 ms.
 - **Between the threads of one node,** a client's own write had no such guard: [B162](B162-write-passed-between-threads.md).
+- **Keys that a request does not name.** Once scripts could use undeclared keys, S22 missed them: a late script undid a newer `SET`, and a late `SET` a newer script.
+  Orders now leave marks for their keys, slots and partition (`owner/src/marks.rs`). A script counts as all of its slot, and a scan as all of its partition. `SORT` and `GEORADIUS` name what they store.
+  - Marks alone were not enough. The store let another connection's write pass a script that had not yet reached the key, which needs no forwarding. So a slot's writes now wait behind a waiting script that may write (S33).
+    The price is that such scripts of one slot load their keys one after another. Refusing the script instead would need its front's word in the middle of its run.
+  - A flush passed both a doubted write and one that was being saved, since it deletes only what it lists. A scan now waits for both.
+  - The three tests in `given_up::unnamed_keys` fail without the fix.

@@ -189,6 +189,19 @@ impl Work {
         }
     }
 
+    /// S33: if so, it may use any key of its slot.
+    #[inline]
+    pub fn has_script(&self) -> bool {
+        match self {
+            Work::Eval(_) => true,
+            Work::Escorted(escorted) => escorted.write.has_script(),
+            Work::Transaction(it) => it.steps.iter().any(|step| matches!(step, Step::Eval(_))),
+            Work::Call(_) | Work::Question(_) | Work::Versions(_) | Work::Listing(_) | Work::Listening(_) => {
+                false
+            }
+        }
+    }
+
     pub fn is_watched_transaction(&self) -> bool {
         matches!(self, Work::Transaction(transaction) if !transaction.watched.is_empty())
     }

@@ -6,8 +6,8 @@ use std::rc::{Rc, Weak};
 use bytes::{Bytes, BytesMut};
 use tenure_commands::{Access, STRING};
 use tenure_host::{prefetch, spawn};
-use tenure_orders::{Answer, Answered, Listing, Made, Order, Ordered, Step, Work};
-use tenure_resp::Reply;
+use tenure_orders::{Answer, Answered, Listing, Made, Order, Ordered, Work};
+use tenure_resp::{Reply, key_slot};
 use tenure_store::{BUDGET_BYTES, Entry, Keys, Operation, Outcome, Receipt, Refusal, Sending};
 
 use crate::caller::{Remote, ShutOut};
@@ -170,11 +170,16 @@ impl<N: Neighbour> Operation for Job<N> {
 
     #[inline]
     fn may_reach(&self) -> bool {
-        has_script(&self.source.order().work)
+        self.source.order().work.has_script()
     }
 
     fn group(&self) -> u16 {
         self.source.order().slot
+    }
+
+    fn group_of(&self, key: usize) -> Option<u16> {
+        let work = &self.source.order().work;
+        (!work.is_keyless()).then(|| key_slot(work.key(key)))
     }
 
     #[inline]
@@ -323,18 +328,6 @@ impl<N: Neighbour> Job<N> {
         };
         self.forget_reply();
         owner.answer(self.source, answer);
-    }
-}
-
-#[inline]
-fn has_script(work: &Work) -> bool {
-    match work {
-        Work::Eval(_) => true,
-        Work::Escorted(escorted) => has_script(&escorted.write),
-        Work::Transaction(transaction) => transaction.steps.iter().any(|step| matches!(step, Step::Eval(_))),
-        Work::Call(_) | Work::Question(_) | Work::Versions(_) | Work::Listing(_) | Work::Listening(_) => {
-            false
-        }
     }
 }
 

@@ -6,7 +6,7 @@
 //! |---|---|
 //! | `serving`, `caller`, `window` | Reads a caller's orders as there is room, and writes their answers |
 //! | `gateways` | Holds a gateway to what a client may do, and relays its reads of hot keys |
-//! | `overtaking`, `recent_writes` | Holds a write that may have come too late, until its front has vouched for it |
+//! | `overtaking`, `marks`, `recent_writes` | Holds a write that may have come too late, until its front has vouched for it |
 //! | `job`, `listing` | Has the store run an order |
 //! | `execution` | Applies its work to its keys |
 //! | `listening`, `board` | Tells fronts of messages, and of changes to the keys that their clients wait for |
@@ -22,6 +22,7 @@ mod job;
 mod keyspace;
 mod listening;
 mod listing;
+mod marks;
 mod overtaking;
 mod owner;
 mod recent_writes;

@@ -21,8 +21,8 @@ use tenure_orders::{Answer, Order};
 
 use crate::caller::Remote;
 use crate::job::Source;
+use crate::marks::{Mark, for_each_mark, meets};
 use crate::owner::{Neighbour, Owner};
-use crate::recent_writes::hashes;
 
 /// For a hang-up that is on its way, or in a turn that has begun.
 const MARGIN: Duration = Duration::from_millis(50);
@@ -80,14 +80,20 @@ type Held<N> = (Source<N>, Option<Rc<Doubt>>);
 /// Doubted writes, and the orders behind them.
 pub struct Waiting<N: Neighbour> {
     orders: RefCell<Vec<Held<N>>>,
-    /// The hash of each of their keys, and each one's slot with its session.
-    marks: RefCell<FxHashSet<(u64, Option<u64>)>>,
+    marks: RefCell<FxHashSet<Mark>>,
+    /// Each one's slot, with its session.
+    sessions: RefCell<FxHashSet<(u16, u64)>>,
     pub changed: Signal,
 }
 
 impl<N: Neighbour> Default for Waiting<N> {
     fn default() -> Waiting<N> {
-        Waiting { orders: RefCell::default(), marks: RefCell::default(), changed: Signal::default() }
+        Waiting {
+            orders: RefCell::default(),
+            marks: RefCell::default(),
+            sessions: RefCell::default(),
+            changed: Signal::default(),
+        }
     }
 }
 
@@ -95,18 +101,17 @@ impl<N: Neighbour> Waiting<N> {
     /// A read may pass the writes of other sessions. S33: a script may use any key of its slot.
     #[inline]
     fn bars(&self, order: &Order) -> bool {
-        let marks = self.marks.borrow();
-        !marks.is_empty()
-            && (marks.contains(&(order.slot.into(), Some(order.session)))
-                || order.writes() && hashes(order).any(|hash| marks.contains(&(hash, None))))
+        let sessions = self.sessions.borrow();
+        !sessions.is_empty()
+            && (sessions.contains(&(order.slot, order.session))
+                || meets(order, |mark| self.marks.borrow().contains(&mark)))
     }
 
     #[cold]
     fn add(&self, source: Source<N>, doubt: Option<Rc<Doubt>>) {
         let order = source.order();
-        self.marks
-            .borrow_mut()
-            .extend(hashes(order).map(|hash| (hash, None)).chain([(order.slot.into(), Some(order.session))]));
+        for_each_mark(order, |mark| _ = self.marks.borrow_mut().insert(mark));
+        self.sessions.borrow_mut().insert((order.slot, order.session));
         self.orders.borrow_mut().push((source, doubt));
     }
 }
@@ -172,7 +177,7 @@ impl<N: Neighbour> Owner<N> {
     }
 
     pub(crate) async fn release_waiting(self: Rc<Self>) {
-        let Waiting { orders, marks, changed } = &self.waiting;
+        let Waiting { orders, marks, sessions, changed } = &self.waiting;
         loop {
             // The first one is always doubted, since it waits for no other.
             let first = orders.borrow().first().and_then(|(_, doubt)| Some(doubt.as_ref()?.asked_at));
@@ -184,6 +189,7 @@ impl<N: Neighbour> Owner<N> {
             }
             end_of_turn().await;
             marks.take();
+            sessions.take();
             orders.take().into_iter().for_each(|(source, doubt)| self.go_on(source, doubt));
         }
     }

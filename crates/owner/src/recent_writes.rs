@@ -1,85 +1,88 @@
-//! When each key was last written, and by which front.
+//! When each [mark](crate::marks) was last left, and by which front.
 
-use std::cell::{Cell, RefCell};
-use std::hash::BuildHasher;
+use std::cell::RefCell;
 
-use rustc_hash::FxBuildHasher;
 use tenure_host::{Instant, latest_reading, prefetch};
-use tenure_orders::{Listing, Order, Work};
+use tenure_orders::Order;
+use tenure_resp::SLOT_COUNT;
 
-const BUCKETS: usize = 1 << 15;
+use crate::marks::{Mark, for_each_mark, meets};
 
-/// The hash of the latest write's key, its sender, its time, and the time of the latest that differed in either.
+const KEY_BUCKETS: usize = 1 << 15;
+const PARTITIONS_AT: usize = KEY_BUCKETS + 2 * SLOT_COUNT as usize;
+
+/// The print of the latest mark, its sender, its time, and the time of the latest that differed in either.
 type Bucket = (u32, u32, u64, u64);
 
 /// It may take a write of another key for one of this key, but misses none.
-pub struct RecentWrites {
-    buckets: RefCell<Vec<Bucket>>,
-    /// The latest write, while its bucket is on its way to the processor's cache.
-    unfiled: Cell<Option<(u64, u32, Instant)>>,
-    /// By partition. A flush writes even the keys that it does not find.
-    scanned_at: Box<[Cell<Instant>]>,
+pub struct RecentWrites(RefCell<Table>);
+
+struct Table {
+    buckets: Vec<Bucket>,
+    /// The latest marks, while their buckets are on their way to the processor's cache.
+    unfiled: Vec<(Mark, u32, Instant)>,
 }
 
 impl RecentWrites {
     pub fn new(partitions: u16) -> RecentWrites {
-        let scanned_at = (0..partitions).map(|_| Cell::default()).collect();
-        RecentWrites {
-            buckets: RefCell::new(vec![(0, 0, 0, 0); BUCKETS]),
-            unfiled: Cell::new(None),
-            scanned_at,
-        }
+        let buckets = vec![(0, 0, 0, 0); PARTITIONS_AT + 2 * usize::from(partitions)];
+        RecentWrites(RefCell::new(Table { buckets, unfiled: Vec::with_capacity(16) }))
     }
 
     /// As the order takes its place among those of its keys.
     #[inline]
     pub fn note(&self, order: &Order, sender: u32) {
-        if order.writes() {
-            hashes(order).for_each(|hash| self.note_key(hash, sender, latest_reading()));
-        } else if let Work::Listing(Listing::Scan { .. }) = order.work {
-            self.scanned_at[usize::from(order.partition)].set(latest_reading());
-        }
+        for_each_mark(order, |mark| self.0.borrow_mut().note(mark, sender, latest_reading()));
     }
 
     /// One front's writes keep their order anyway.
-    #[inline]
     pub fn has_other_since(&self, write: &Order, sender: u32, since: Instant) -> bool {
-        self.scanned_at[usize::from(write.partition)].get() >= since
-            || hashes(write).any(|hash| self.latest_by_another(hash, sender) >= since)
+        let mut table = self.0.borrow_mut();
+        meets(write, |mark| table.latest_by_another(mark, sender) >= since)
     }
+}
 
+impl Table {
     #[inline]
-    fn note_key(&self, hash: u64, sender: u32, now: Instant) {
-        prefetch(&self.buckets.borrow()[hash as usize % BUCKETS]);
-        self.file(self.unfiled.replace(Some((hash, sender, now))));
-    }
-
-    #[inline]
-    fn file(&self, write: Option<(u64, u32, Instant)>) {
-        let Some((hash, sender, now)) = write else { return };
-        let (key, last_sender, at, earlier) = &mut self.buckets.borrow_mut()[hash as usize % BUCKETS];
-        if (*key, *last_sender) != (print(hash), sender) {
-            (*key, *last_sender, *earlier) = (print(hash), sender, *at);
+    fn note(&mut self, mark: Mark, sender: u32, now: Instant) {
+        if self.unfiled.len() == self.unfiled.capacity() {
+            self.file();
         }
-        *at = now.0;
+        prefetch(&self.buckets[place(mark).0]);
+        self.unfiled.push((mark, sender, now));
     }
 
-    fn latest_by_another(&self, hash: u64, sender: u32) -> Instant {
-        self.file(self.unfiled.take());
-        let (key, last_sender, at, earlier) = self.buckets.borrow()[hash as usize % BUCKETS];
-        Instant(if key == print(hash) && last_sender != sender { at } else { earlier })
+    fn file(&mut self) {
+        for (mark, sender, now) in self.unfiled.drain(..) {
+            let (bucket, print) = place(mark);
+            let (last_print, last_sender, at, earlier) = &mut self.buckets[bucket];
+            if (*last_print, *last_sender) != (print, sender) {
+                (*last_print, *last_sender, *earlier) = (print, sender, *at);
+            }
+            *at = now.0;
+        }
+    }
+
+    fn latest_by_another(&mut self, mark: Mark, sender: u32) -> Instant {
+        self.file();
+        let (bucket, print) = place(mark);
+        let (last_print, last_sender, at, earlier) = self.buckets[bucket];
+        // A front keeps no order between its listings and its writes.
+        let is_foreign = last_sender != sender || matches!(mark, Mark::AllOfPartition(_));
+        Instant(if last_print == print && is_foreign { at } else { earlier })
     }
 }
 
+/// A mark's bucket, and what tells it from others there.
 #[inline]
-pub fn hashes(order: &Order) -> impl Iterator<Item = u64> {
-    let count = if order.work.is_keyless() { 0 } else { order.work.key_count() };
-    (0..count).map(|key| FxBuildHasher.hash_one(order.work.key(key)))
-}
-
-#[inline]
-fn print(hash: u64) -> u32 {
-    (hash >> 32) as u32
+fn place(mark: Mark) -> (usize, u32) {
+    match mark {
+        Mark::Key(hash) => (hash as usize % KEY_BUCKETS, (hash >> 32) as u32),
+        Mark::SomeOfSlot(slot) => (KEY_BUCKETS + 2 * usize::from(slot), 0),
+        Mark::AllOfSlot(slot) => (KEY_BUCKETS + 2 * usize::from(slot) + 1, 0),
+        Mark::SomeOfPartition(partition) => (PARTITIONS_AT + 2 * usize::from(partition), 0),
+        Mark::AllOfPartition(partition) => (PARTITIONS_AT + 2 * usize::from(partition) + 1, 0),
+    }
 }
 
 #[cfg(test)]
@@ -88,11 +91,11 @@ mod tests {
 
     #[test]
     fn another_senders_write_is_not_hidden_by_later_ones() {
-        let (writes, key, neighbour) = (RecentWrites::new(1), 5, 5 + (1 << 32));
+        let (mut table, key, neighbour) = (RecentWrites::new(1).0.into_inner(), 5, 5 + (1 << 32));
         let latest = [(neighbour, 2), (neighbour, 2), (key, 2), (key, 1), (key, 1), (neighbour, 1)];
         let latest = Vec::from_iter((1..).zip(latest).map(|(at, (hash, sender))| {
-            writes.note_key(hash, sender, Instant(at));
-            writes.latest_by_another(key, 1).0
+            table.note(Mark::Key(hash), sender, Instant(at));
+            table.latest_by_another(Mark::Key(key), 1).0
         }));
         assert_eq!(latest, [0, 0, 3, 3, 3, 5]);
     }

@@ -233,9 +233,13 @@ impl<O> Work<O> {
         matches!(self, Work::Touch(touch) if touch.chore == Chore::Reap)
     }
 
+    pub fn is_client(&self) -> bool {
+        !matches!(self, Work::Touch(_))
+    }
+
     /// Whether the cache should learn from it.
     pub fn is_client_read(&self, access: Access) -> bool {
-        !matches!(self, Work::Touch(_)) && access != Access::Overwrite
+        self.is_client() && access != Access::Overwrite
     }
 }
 
@@ -291,6 +295,10 @@ impl<O: Operation> Operation for Work<O> {
 
     fn group(&self) -> u16 {
         self.client().map_or(0, O::group)
+    }
+
+    fn group_of(&self, number: usize) -> Option<u16> {
+        self.client().filter(|operation| number < operation.key_count())?.group_of(number)
     }
 
     #[inline]

@@ -135,7 +135,7 @@ impl<O: Operation> Lines<O> {
     fn has_line_for(&self, job: &Job<O>) -> bool {
         let mut hashes = job.hashes.iter().enumerate();
         hashes.any(|(number, &hash)| self.find_by(hash, || job.work.key(number)).is_some())
-            || self.groups > 0 && self.group_line(job).is_some()
+            || self.groups > 0 && self.has_group_line(job)
     }
 
     #[inline]
@@ -290,7 +290,7 @@ impl<O: Operation> Lines<O> {
             lines.push(line as u32);
         }
         if self.groups > 0 || job.work.may_reach() {
-            lines.extend(self.join_group(&job, position));
+            self.join_groups(&job, position as u32, &mut lines);
         }
         self.waiting.insert(Waiting { job, lines, ready_lines: 0, costly: None })
     }

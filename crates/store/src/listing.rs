@@ -6,13 +6,30 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{Either, join_all, select};
-use tenure_host::{now, timeout};
+use tenure_host::{now, sleep, timeout};
 use tenure_partition::{Error, Partition, PinnedPage};
 use tenure_pool::PartitionId;
 
-use crate::{Operation, Outcome, ScanError, Standing, Store};
+use crate::ownership::Ownership;
+use crate::{Access, Operation, Outcome, ScanError, Standing, Store};
 
 const PATIENCE: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+
+impl<O: Operation> Ownership<O> {
+    /// Returns once no job up to `serial` can change a key. It looks now and then, so that jobs need tell nobody.
+    async fn end_of_writes(&self, serial: u64) {
+        let is_pending = || {
+            let queues = self.queues.borrow();
+            let flying = queues.flying.batches.iter().flat_map(|flying| &flying.batch.jobs);
+            let mut jobs = flying.chain(&queues.staged.jobs).chain(&queues.held).chain(queues.lines.jobs());
+            jobs.any(|job| job.serial <= serial && job.access != Access::Read)
+        };
+        while is_pending() {
+            sleep(LOOK_EVERY).await;
+        }
+    }
+}
 
 impl<O: Operation> Store<O> {
     /// Whether the partition is shown to be served here still. If it has been lost, it departs.
@@ -41,7 +58,8 @@ impl<O: Operation> Store<O> {
     }
 
     /// About `count` keys with their kinds, and the hash to go on from. A key that is present throughout a
-    /// scan from hash zero is returned exactly once, whichever workers answer.
+    /// scan from hash zero is returned exactly once, whichever workers answer. It begins after the writes that came
+    /// before it, so that a flush passes none (S22).
     pub async fn scan(
         &self,
         id: PartitionId,
@@ -51,6 +69,8 @@ impl<O: Operation> Store<O> {
         let list = async |partition: &Rc<Partition>| {
             if let Some(ownership) = self.ownership(id).filter(|_| from_hash == 0) {
                 ownership.listings.update(|listings| listings + 1);
+                let writes = ownership.end_of_writes(self.0.submissions.get());
+                timeout(PATIENCE, writes).await.ok_or(Error::TimedOut("earlier writes"))?;
             }
             partition.list(from_hash, count).await
         };

@@ -40,9 +40,13 @@ pub trait Operation: 'static {
     fn may_reach(&self) -> bool {
         false
     }
-    /// Two operations that can use the same key, by name or by reach, have the same one.
+    /// The keys that it may reach are in this one. Its session's later operations of that group do not pass it.
     fn group(&self) -> u16 {
         0
+    }
+    /// The group of the operations that could reach this key, if any could.
+    fn group_of(&self, _number: usize) -> Option<u16> {
+        None
     }
     /// A hint that it will soon be executed or finished, so it may [`prefetch`](crate::prefetch) itself.
     fn prefetch(&self) {}

@@ -86,7 +86,7 @@ pub(crate) struct Inner<O> {
     /// One that has departed stays until the next round of upkeep.
     pub ownerships: RefCell<FxHashMap<PartitionId, Rc<Ownership<O>>>>,
     pub arrivals: Cell<u32>,
-    submissions: Cell<u64>,
+    pub submissions: Cell<u64>,
     pub intake: Intake<O>,
 }
 

@@ -1,8 +1,9 @@
 //! S33: the place of a job that [reaches](crate::costly::reach) for a key.
 //!
 //! It enters that key's line where it would have stood had it named the key, but behind a job that is already running.
-//! Later jobs of its session must not have passed it by then. So while it waits it also stands in a line for its
-//! session and [group](Operation::group), which those join.
+//! Later jobs of its session must not have passed it by then, nor later writes, which its client may have made after giving
+//! up on it (S22). So while it waits it also stands in a line for its session and [group](Operation::group), and if it writes,
+//! in one for the group's writers. Those jobs join these.
 
 use std::rc::Rc;
 
@@ -10,24 +11,32 @@ use tenure_host::hooks;
 use tenure_partition::{Key, KeyHash, Partition};
 
 use super::{Lines, Waiting};
-use crate::Operation;
 use crate::job::Job;
 use crate::ownership::Ownership;
+use crate::{Access, Operation};
+
+/// Stands for a session, in the name of the line of a group's writers. Only the store's own jobs have it.
+const WRITERS: u64 = u64::MAX;
 
 /// A key's line would need the same hash and the same bytes, and nobody can choose a key's hash.
-fn name_of_group<O: Operation>(job: &Job<O>) -> (KeyHash, [u8; 16]) {
-    let (session, group) = (job.session, job.work.group());
+fn name_of_group(session: u64, group: u16) -> (KeyHash, [u8; 16]) {
     let full = (session ^ u64::from(group) << 48).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(24);
     let name = u128::from(session) << 16 | u128::from(group);
     (KeyHash { full, filed: 0, is_hidden: true }, name.to_le_bytes())
 }
 
+/// Some may come twice.
+fn names_of_groups<O: Operation>(job: &Job<O>) -> impl Iterator<Item = (KeyHash, [u8; 16])> {
+    let written = if job.access == Access::Read { 0 } else { job.hashes.len() };
+    let writers = (0..written).filter_map(|key| job.work.group_of(key)).map(|group| (WRITERS, group));
+    let own = job.work.is_client().then(|| (job.session, job.work.group()));
+    own.into_iter().chain(writers).map(|(session, group)| name_of_group(session, group))
+}
+
 impl<O: Operation> Lines<O> {
-    /// The line of the job's session and group, if a job that may reach is still in it.
-    #[cold]
-    pub(super) fn group_line(&self, job: &Job<O>) -> Option<usize> {
-        let (hash, name) = name_of_group(job);
-        self.find(hash, &name).filter(|&line| {
+    /// The line of this name, if a job that may reach is still in it.
+    fn group_line(&self, hash: KeyHash, name: &[u8]) -> Option<usize> {
+        self.find(hash, name).filter(|&line| {
             let line = &self.lines[line];
             line.jobs
                 .get(line.first)
@@ -36,18 +45,26 @@ impl<O: Operation> Lines<O> {
     }
 
     #[cold]
-    pub(super) fn join_group(&mut self, job: &Job<O>, position: usize) -> Option<u32> {
-        let line = if job.work.may_reach() && !hooks::sabotaged("S33.session") {
-            let (hash, name) = name_of_group(job);
-            let line = self.find_or_open(hash, &name);
-            self.groups +=
-                usize::from(std::mem::replace(&mut self.lines[line].last_reacher, job.serial) == 0);
-            line
-        } else {
-            self.group_line(job)?
-        };
-        self.lines[line].jobs.push(position as u32);
-        Some(line as u32)
+    pub(super) fn has_group_line(&self, job: &Job<O>) -> bool {
+        names_of_groups(job).any(|(hash, name)| self.group_line(hash, &name).is_some())
+    }
+
+    #[cold]
+    pub(super) fn join_groups(&mut self, job: &Job<O>, position: u32, joined: &mut impl Extend<u32>) {
+        for (hash, name) in names_of_groups(job) {
+            let line = if job.work.may_reach() && !hooks::sabotaged("S33.session") {
+                let line = self.find_or_open(hash, &name);
+                self.groups +=
+                    usize::from(std::mem::replace(&mut self.lines[line].last_reacher, job.serial) == 0);
+                Some(line)
+            } else {
+                self.group_line(hash, &name)
+            };
+            if let Some(line) = line.filter(|&line| self.lines[line].jobs.last() != Some(&position)) {
+                self.lines[line].jobs.push(position);
+                joined.extend([line as u32]);
+            }
+        }
     }
 
     /// Gives a running job another key. Returns whether it is first in that key's line too.

@@ -4,6 +4,7 @@ mod bursts;
 mod late;
 mod repeats;
 mod seen_hang_ups;
+mod unnamed_keys;
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};

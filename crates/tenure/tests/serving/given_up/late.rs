@@ -83,8 +83,11 @@ fn a_pipeline_that_was_half_closed_at_once_outlasts_a_stall_of_the_pool() {
     }
 }
 
+/// How a front's word on a doubted write begins.
+pub const WORD: &[u8] = b"\x02\0\0\0\x43";
+
 /// A key that the gateway reaches through its link.
-fn key_beyond_link(cluster: &Cluster) -> String {
+pub fn key_beyond_link(cluster: &Cluster) -> String {
     cluster.await_plan();
     let mut direct = cluster.connect(2);
     (0..)
@@ -128,7 +131,6 @@ fn a_write_to_a_key_that_others_write_is_never_trusted_after_its_client_has_gone
 
 #[test]
 fn a_key_does_not_wait_long_for_a_node_that_is_too_slow_to_vouch_for_its_write() {
-    const WORD: &[u8] = b"\x02\0\0\0\x43";
     let (cluster, port, link) = gateway();
     let (key, mut wire, mut direct) = (key_beyond_link(&cluster), Wire::connect(port), cluster.connect(2));
     let increment = format!("INCR {key}");
