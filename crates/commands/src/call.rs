@@ -95,7 +95,7 @@ impl Call {
     }
 
     #[inline(never)]
-    fn of_subcommand(container: &Command, request: Request) -> Result<Call, Rejection> {
+    fn of_subcommand(container: &'static Command, request: Request) -> Result<Call, Rejection> {
         match find_subcommand(container, request.argument(1)) {
             Some(command) if command.accepts(request.argument_count()) => Ok(Call::of(command, request)),
             Some(command) => Err(Rejection::WrongArity(command.name)),
@@ -106,6 +106,12 @@ impl Call {
     #[inline]
     pub fn command(&self) -> &'static Command {
         self.command
+    }
+
+    /// As [`Self::command`], but a server command's subcommand if the table has it.
+    pub fn exact_command(&self) -> &'static Command {
+        let name = self.request.arguments_from(1).next().filter(|_| self.server_command().is_some());
+        name.and_then(|name| find_subcommand(self.command, name)).unwrap_or(self.command)
     }
 
     #[inline]

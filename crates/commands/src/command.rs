@@ -2,9 +2,9 @@
 
 use tenure_resp::{Reply, Request};
 
-use crate::Scope;
 use crate::failure::Outcome;
 use crate::key_positions::Keys;
+use crate::{Categories, KeyUse, Scope};
 
 /// What a keyed call needs from the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,6 +114,9 @@ pub struct Command {
     pub(crate) keys: Keys,
     pub(crate) action: Action,
     pub(crate) uses: Uses,
+    /// Of its first key, and of the others.
+    pub(crate) key_uses: [KeyUse; 2],
+    pub(crate) marks: Categories,
 }
 
 impl Command {
@@ -125,6 +128,41 @@ impl Command {
         Command { blocks: true, ..self }
     }
 
+    pub(crate) const fn that(self, key_use: KeyUse) -> Command {
+        Command { key_uses: [key_use; 2], ..self }
+    }
+
+    pub(crate) const fn and_others(self, key_use: KeyUse) -> Command {
+        Command { key_uses: [self.key_uses[0], key_use], ..self }
+    }
+
+    pub(crate) const fn marked(self, categories: Categories) -> Command {
+        Command { marks: self.marks.and(categories), ..self }
+    }
+
+    pub(crate) const fn fast(self) -> Command {
+        self.marked(Categories::FAST)
+    }
+
+    pub(crate) const fn admin(self) -> Command {
+        self.marked(Categories::ADMIN).marked(Categories::DANGEROUS)
+    }
+
+    pub fn is_tenures_own(&self) -> bool {
+        self.name.starts_with("tenure.")
+    }
+
+    pub fn needs_no_login(&self) -> bool {
+        use ServerCommand::{Auth, Hello, Quit, Reset};
+        matches!(self.action, Action::Server(Auth | Hello | Quit | Reset))
+    }
+
+    /// Whether it concerns the keys of the connection's database, without naming any.
+    pub fn spans_database(&self) -> bool {
+        use ServerCommand::{ClusterScan, DbSize, FlushAll, Keys, RandomKey, Scan};
+        matches!(self.action, Action::Server(ClusterScan | DbSize | FlushAll | Keys | RandomKey | Scan))
+    }
+
     /// Some commands are routed by an argument that is no key.
     pub(crate) fn has_stored_keys(&self) -> bool {
         !matches!(self.group, "pubsub" | "cluster")
@@ -134,8 +172,14 @@ impl Command {
         matches!(self.action, Action::Keyed(..) | Action::Set)
     }
 
-    pub fn is_subcommand(&self) -> bool {
-        self.keys == Keys::AfterSubcommand
+    pub const fn is_subcommand(&self) -> bool {
+        let mut rest = self.name.as_bytes();
+        while let [first, others @ ..] = rest
+            && *first != b'|'
+        {
+            rest = others;
+        }
+        !rest.is_empty()
     }
 
     #[inline]

@@ -29,10 +29,23 @@ pub(crate) enum Keys {
     FirstAndCounted,
     /// A key, and another if one of the options, which begin at this position, is `STORE` or `STOREDIST`.
     FirstAndStore(u8),
-    /// Options, `STREAMS`, keys, then as many ids.
-    Streams,
+    /// Options, `STREAMS` at this position or later, keys, then as many ids.
+    Streams(u8),
     /// A script, a count, then that many keys.
     Script,
+}
+
+/// Where a key specification of `COMMAND` begins.
+pub(crate) enum Begin {
+    At(i64),
+    /// This keyword, which is looked for from that position.
+    After(&'static str, i64),
+}
+
+/// And which arguments it takes from there.
+pub(crate) enum Find {
+    Range { last: i64, step: i64, limit: i64 },
+    Counted { step: i64 },
 }
 
 impl Keys {
@@ -55,7 +68,7 @@ impl Keys {
             Keys::Counted(at) => declared_keys(request, name + usize::from(at)).unwrap_or(1),
             Keys::FirstAndCounted => 1 + declared_keys(request, name + 2).unwrap_or(0),
             Keys::FirstAndStore(at) => 1 + usize::from(stored_key(request, name + usize::from(at)).is_some()),
-            Keys::Streams => {
+            Keys::Streams(_) => {
                 first_stream(request, name).map_or(1, |at| ((request.argument_count() - at) / 2).max(1))
             }
             Keys::Script => declared_keys(request, name + 2).unwrap_or(0),
@@ -79,9 +92,35 @@ impl Keys {
             Keys::FirstAndStore(at) if key > 0 => {
                 stored_key(request, name + usize::from(at)).expect("it was counted") - name
             }
-            Keys::Streams => first_stream(request, name).map_or(1, |at| at - name + key),
+            Keys::Streams(_) => first_stream(request, name).map_or(1, |at| at - name + key),
             Keys::Script => 3 + key,
             _ => 1 + key,
+        }
+    }
+
+    /// `sets_first_apart`: the first key needs one of its own.
+    pub(crate) fn specifications(self, sets_first_apart: bool) -> Vec<(Begin, Find)> {
+        const ONE: Find = Find::Range { last: 0, step: 1, limit: 0 };
+        let ([first, last, step], _) = self.fixed();
+        let from = |at| {
+            (Begin::At(at), Find::Range { last: if last < 0 { last } else { last - at }, step, limit: 0 })
+        };
+        let counted = |at, step| (Begin::At(at), Find::Counted { step });
+        match self {
+            Keys::None => Vec::new(),
+            Keys::CountedPairs => vec![counted(1, 2)],
+            Keys::Counted(at) => vec![counted(at.into(), 1)],
+            Keys::Script => vec![counted(2, 1)],
+            Keys::FirstAndCounted => vec![from(1), counted(2, 1)],
+            Keys::FirstAndStore(at) => {
+                let after = |keyword| (Begin::After(keyword, at.into()), ONE);
+                vec![from(1), after("STORE"), after("STOREDIST")]
+            }
+            Keys::Streams(at) => {
+                vec![(Begin::After("STREAMS", at.into()), Find::Range { last: -1, step: 1, limit: 2 })]
+            }
+            _ if sets_first_apart => vec![(Begin::At(first), ONE), from(first + step)],
+            _ => vec![from(first)],
         }
     }
 
@@ -98,7 +137,7 @@ impl Keys {
             Keys::AfterSubcommand => ([2, 2, 1], false),
             Keys::Pairs => ([1, -1, 2], false),
             Keys::FirstAndCounted | Keys::FirstAndStore(_) => ([1, 1, 1], true),
-            Keys::CountedPairs | Keys::Counted(_) | Keys::Streams | Keys::Script => ([0, 0, 0], true),
+            Keys::CountedPairs | Keys::Counted(_) | Keys::Streams(_) | Keys::Script => ([0, 0, 0], true),
         }
     }
 }

@@ -11,6 +11,7 @@
 //! A [`Sequence`] runs many calls, or one that may be long, and stops between steps when its keyspace says so.
 
 mod call;
+mod categories;
 mod collection;
 mod command;
 mod database;
@@ -23,6 +24,7 @@ mod float;
 mod glob;
 mod imported;
 mod key_positions;
+mod key_uses;
 mod keyed;
 mod keyspace;
 mod kinds;
@@ -37,6 +39,7 @@ mod table;
 mod waiting;
 
 pub use call::{Call, Rejection, quote};
+pub use categories::Categories;
 pub use command::{Access, Command, ServerCommand};
 pub use database::{Database, plain_name};
 pub use describe::describe_commands;
@@ -45,6 +48,7 @@ pub use events::{Events, key_of_events};
 pub use exported::rebuild;
 pub use glob::{Pattern, PatternTooLong};
 pub use imported::{Unparsed, encode_hash, encode_whole, whole_read};
+pub use key_uses::KeyUse;
 pub use keyed::hash::Field;
 pub use keyed::hash::mapped::has_expired_fields;
 pub use keyspace::{Entry, Keyspace};
@@ -52,7 +56,7 @@ pub use kinds::{
     HASH, LIST, SET, SORTED_SET, STREAM, STRING, has_own_deadline, is_collection, kind_name,
     may_have_field_deadlines, type_named, type_of,
 };
-pub use lookup::{commands, find_command};
+pub use lookup::{commands, find_by_full_name, find_command, subcommands};
 pub use message::{Message, Messenger};
 use scope::Scope;
 pub use sequence::{Sequence, Stopped};

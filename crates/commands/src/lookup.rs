@@ -5,7 +5,7 @@ use crate::table::ROWS;
 
 static TABLE: &[Command] = ROWS;
 
-/// Subcommands with keys are among them.
+/// Subcommands are among them.
 pub fn commands() -> impl Iterator<Item = &'static Command> {
     TABLE.iter()
 }
@@ -30,18 +30,24 @@ pub fn find_command(name: &[u8]) -> Option<&'static Command> {
         _ => {
             let probes = (first_bucket(name)..).map(|bucket| BUCKETS[bucket % BUCKET_COUNT]);
             let mut candidates = probes.map_while(|row| TABLE.get(usize::from(row)));
-            let found = candidates.find(|command| command.name.as_bytes().eq_ignore_ascii_case(name));
-            found.filter(|command| !command.is_subcommand())
+            candidates.find(|command| command.name.as_bytes().eq_ignore_ascii_case(name))
         }
     }
 }
 
-pub(crate) fn subcommands(container: &Command) -> impl Iterator<Item = (&'static str, &'static Command)> {
-    let rows = commands().filter(|command| command.is_subcommand());
-    rows.filter_map(|command| Some((command.name.strip_prefix(container.name)?.strip_prefix('|')?, command)))
+/// A subcommand is named as in `client|list`.
+pub fn find_by_full_name(name: &[u8]) -> Option<&'static Command> {
+    let mut parts = name.splitn(2, |&byte| byte == b'|');
+    let command = find_command(parts.next()?)?;
+    parts.next().map_or(Some(command), |name| find_subcommand(command, name))
 }
 
-pub(crate) fn find_subcommand(container: &Command, name: &[u8]) -> Option<&'static Command> {
+pub fn subcommands(container: &'static Command) -> impl Iterator<Item = (&'static str, &'static Command)> {
+    let rows = TABLE[usize::from(container.number()) + 1..].iter();
+    rows.map_while(|command| Some((command.name.strip_prefix(container.name)?.strip_prefix('|')?, command)))
+}
+
+pub(crate) fn find_subcommand(container: &'static Command, name: &[u8]) -> Option<&'static Command> {
     subcommands(container)
         .find(|(own, _)| own.as_bytes().eq_ignore_ascii_case(name))
         .map(|(_, command)| command)
@@ -60,7 +66,9 @@ static BUCKETS: [u16; BUCKET_COUNT] = {
         while buckets[bucket] != EMPTY {
             bucket = (bucket + 1) % BUCKET_COUNT;
         }
-        buckets[bucket] = row as u16;
+        if !ROWS[row].is_subcommand() {
+            buckets[bucket] = row as u16;
+        }
         row += 1;
     }
     buckets

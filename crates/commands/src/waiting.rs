@@ -36,7 +36,7 @@ impl Call {
     /// `None` if it never waits, or is malformed.
     pub fn wait(&self) -> Option<Wait> {
         let (command, request) = (Some(self.command()).filter(|command| command.blocks)?, self.request());
-        let (ms, want) = if command.keys == Keys::Streams {
+        let (ms, want) = if matches!(command.keys, Keys::Streams(_)) {
             let reading = Reading::parse(request, command.name == "xreadgroup").ok()?;
             let group = reading.group.map(|(group, _)| Bytes::copy_from_slice(group));
             (reading.timeout_ms?, group.map_or(Want::Look, Want::Entry))

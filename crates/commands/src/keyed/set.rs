@@ -78,6 +78,10 @@ pub(crate) fn access(request: &Request) -> Access {
     }
 }
 
+pub(crate) fn returns_old_value(request: &Request) -> bool {
+    Options::parse(request, 3).is_ok_and(|options| options.return_old)
+}
+
 pub(crate) fn needs_value(request: &Request) -> bool {
     Options::parse(request, 3)
         .is_ok_and(|options| options.return_old || matches!(options.condition, Some(Condition::Equals(_))))

@@ -29,7 +29,10 @@ fn a_message_from_any_way_in_reaches_subscribers_on_all_of_them() {
     drop(subscribers);
     let mut wire = Wire::connect(gateway.address());
     let described = wire.call("COMMAND INFO publish");
-    assert_eq!(described.as_array().unwrap()[0].as_array().unwrap()[2], Value::Array(vec![status("pubsub")]));
+    assert_eq!(
+        described.as_array().unwrap()[0].as_array().unwrap()[2],
+        Value::Array(vec![status("pubsub"), status("fast")])
+    );
     eventually("closed connections are forgotten", || wire.call("PUBLISH news 3") == Value::Integer(0));
 }
 
