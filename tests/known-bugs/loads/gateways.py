@@ -30,6 +30,7 @@ def request(rng):
             *[([("MGET", a, b)], [(a, False), (b, False)])] * 2,
             ([("MULTI",), ("INCR", a), ("GET", b), ("EXEC",)], [(a, True), (b, False)]),
             ([("EVAL", script, 2, a, b)], [(a, True), (b, False)]),
+            ([("EVAL", script.replace("KEYS", "ARGV"), 1, f"{{{tag}}}", a, b)], [(a, True), (b, False)]),
         ]
     )
 
