@@ -99,7 +99,10 @@ fn errors_quote_little_and_escape_it() {
 
 #[test]
 fn the_manual_lists_every_command() {
-    let manual = include_str!("../../../docs/commands.md");
+    let manual = concat!(
+        include_str!("../../../docs/commands.md"),
+        include_str!("../../../docs/internals/transfer.md")
+    );
     for name in tenure_commands::commands()
         .filter(|command| !command.is_subcommand())
         .map(|command| command.name.to_uppercase())

@@ -84,7 +84,7 @@ def wait_listening(node: Node) -> None:
 
 
 def read_backup(path: Path) -> Iterator[tuple[bytes, int, int, bytes]]:
-    """Key, kind, deadline and value, by docs/backup.md. Checksums are not looked at."""
+    """Key, kind, deadline and value, by docs/internals/transfer.md. Checksums are not looked at."""
     data, at = path.read_bytes(), 12
     while length := struct.unpack_from("<I", data, at)[0]:
         at, end = at + 4, at + 4 + length
