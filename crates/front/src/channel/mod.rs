@@ -34,8 +34,6 @@ enum Waiter {
 struct Pending {
     waiter: Waiter,
     has_left: bool,
-    /// Of its first operation.
-    serial: u64,
 }
 
 impl Waiter {
@@ -141,7 +139,7 @@ impl Channel {
     /// Keeps the operation until its answer comes. Returns whether it joined another's question.
     pub fn send(&self, operation: Box<Operation>) -> bool {
         let (mut pending, mut questions) = (self.pending.borrow_mut(), self.questions.borrow_mut());
-        let (id, order, serial) = (pending.vacant_key(), &operation.order, operation.serial);
+        let (id, order) = (pending.vacant_key(), &operation.order);
         let waiter = match &order.work {
             Work::Call(read) if operation.may_share => {
                 // Any request may use any key of its slot, so a read may join only its connection's last one there.
@@ -164,7 +162,7 @@ impl Channel {
                 Waiter::One(operation)
             }
         };
-        pending.insert(Pending { waiter, has_left: false, serial });
+        pending.insert(Pending { waiter, has_left: false });
         let mut unsent = self.unsent.borrow_mut();
         unsent.push(id as u32);
         if unsent.len() == 1 {
@@ -185,24 +183,21 @@ impl Channel {
     #[inline]
     pub fn arrange_escort(&self, id: u32) {
         let (pending, reads) = (&mut *self.pending.borrow_mut(), &mut *self.reads.borrow_mut());
-        let is_pending = |(id, serial): (u32, u64)| {
-            pending.get(id as usize).is_some_and(|it| it.serial == serial && it.has_left)
-        };
         let operation = &pending[id as usize].waiter.operations()[0];
         if !matches!(operation.origin, Origin::Client(..)) || operation.order.work.is_keyless() {
             return;
         } else if !operation.order.writes() {
-            return reads.add(&operation.order, (id, operation.serial), is_pending);
+            return reads.add(id, &operation.order);
         }
-        let mut ahead = reads.take_ahead_of(&operation.order);
-        ahead.retain(|&read| is_pending(read));
+        let ahead =
+            reads.take_ahead_of(&operation.order, |id| &pending[id as usize].waiter.operations()[0].order);
         // A repeat carries those that it did at first, which are all that can be ahead of it.
         if ahead.is_empty() || operation.order.is_repeat() {
             return;
         }
         let is_a_tools = matches!(&operation.order.work, Work::Call(call) if call.sending().is_some());
         let mut gathering = Gathering::default();
-        for (read, _) in ahead {
+        for read in ahead {
             pending[read as usize]
                 .waiter
                 .operations_mut()
@@ -257,6 +252,7 @@ impl Channel {
         if !self.pending.borrow().get(id as usize).is_some_and(|pending| pending.has_left) {
             return;
         }
+        self.reads.borrow_mut().remove(id);
         let Pending { waiter, .. } = self.pending.borrow_mut().remove(id as usize);
         match waiter {
             Waiter::One(operation) => settle(operation, answer),

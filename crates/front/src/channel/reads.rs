@@ -1,70 +1,96 @@
-//! The reads that have left on a gateway's channel, by session and key, for the write that must carry them (S25).
+//! The reads that have left on a gateway's channel, by session and slot, for the write that must carry them (S25).
 
-use std::hash::BuildHasher;
-
-use rustc_hash::{FxBuildHasher, FxHashMap};
-use smallvec::SmallVec;
+use rustc_hash::FxHashSet;
 use tenure_orders::Order;
 
-/// A read's id on the channel, and its serial, since ids are used again.
-pub type Read = (u32, u64);
+const LISTS: usize = 256;
+const NONE: u32 = u32::MAX;
 
-/// A session, a slot, and the hash of a key. A write that takes another key's read has that key too from then on.
-type Topic = (u64, u16, u32);
+#[derive(Clone, Copy)]
+struct Link {
+    topic: (u64, u16),
+    earlier: u32,
+    later: u32,
+}
 
-const LEAST_BETWEEN_PRUNINGS: usize = 256;
-
-/// Answered reads are forgotten in sweeps, so an answer costs nothing here.
+/// Each read is in a linked list, so that to come and go costs it no search and no allocation.
 #[derive(Default)]
 pub struct Reads {
-    by_topic: FxHashMap<Topic, SmallVec<[Read; 1]>>,
-    /// All the topics of each read that has several.
-    spanning: FxHashMap<Read, Vec<Topic>>,
-    until_pruning: usize,
+    latest: Vec<u32>,
+    /// By a read's id on the channel.
+    links: Vec<Option<Link>>,
 }
 
 impl Reads {
     #[inline]
-    pub fn add(&mut self, order: &Order, read: Read, is_pending: impl Fn(Read) -> bool) {
-        if self.until_pruning == 0 {
-            let mut left = 0;
-            self.by_topic.retain(|_, reads| {
-                reads.retain(|read| is_pending(*read));
-                left += reads.len();
-                !reads.is_empty()
-            });
-            self.spanning.retain(|&read, _| is_pending(read));
-            self.until_pruning = LEAST_BETWEEN_PRUNINGS.max(left);
-            self.by_topic.shrink_to(4 * self.until_pruning);
+    pub fn add(&mut self, id: u32, read: &Order) {
+        if self.links.len() <= id as usize {
+            self.links.resize(id as usize + 1, None);
+            self.latest.resize(LISTS, NONE);
         }
-        self.until_pruning = self.until_pruning.saturating_sub(order.work.key_count());
-        topics(order).for_each(|topic| self.by_topic.entry(topic).or_default().push(read));
-        if order.work.key_count() > 1 {
-            self.spanning.insert(read, topics(order).collect());
+        let topic = (read.session, read.slot);
+        let earlier = std::mem::replace(&mut self.latest[list_of(topic)], id);
+        self.link(earlier).into_iter().for_each(|link| link.later = id);
+        self.links[id as usize] = Some(Link { topic, earlier, later: NONE });
+    }
+
+    /// For any order that has been answered.
+    #[inline]
+    pub fn remove(&mut self, id: u32) {
+        let Some(Link { topic, earlier, later }) = self.links.get_mut(id as usize).and_then(Option::take)
+        else {
+            return;
+        };
+        self.link(earlier).into_iter().for_each(|link| link.later = later);
+        match self.link(later) {
+            Some(link) => link.earlier = earlier,
+            None => self.latest[list_of(topic)] = earlier,
         }
     }
 
-    /// Those that no earlier write has taken. Some may have been answered.
+    /// Those that may share a key with the write, and that no earlier write has taken. S33: a script may use any key of its slot.
     ///
     /// A read that shares a key with one of them is taken too. If it were run again, it could see that key later than a read
     /// behind it did.
-    #[inline]
-    pub fn take_ahead_of(&mut self, write: &Order) -> Vec<Read> {
-        let (mut wanted, mut taken) = (SmallVec::<[Topic; 1]>::from_iter(topics(write)), Vec::new());
-        while let Some(topic) = wanted.pop() {
-            for read in self.by_topic.remove(&topic).unwrap_or_default() {
-                wanted.extend(self.spanning.remove(&read).unwrap_or_default());
-                taken.push(read);
-            }
+    pub fn take_ahead_of<'a>(&mut self, write: &'a Order, order_of: impl Fn(u32) -> &'a Order) -> Vec<u32> {
+        let (topic, mut others) = ((write.session, write.slot), Vec::new());
+        let mut id = self.latest.get(list_of(topic)).copied().unwrap_or(NONE);
+        while let Some(link) = self.link(id) {
+            others.extend((link.topic == topic).then_some(id));
+            id = link.earlier;
         }
+        let (mut taken, mut keys, mut latest, mut looked_at) =
+            (Vec::new(), FxHashSet::default(), Some(write), 0);
+        while let Some(order) = latest.filter(|_| !others.is_empty()) {
+            let before = keys.len();
+            keys.extend(keys_of(order));
+            if order.work.has_script() {
+                taken.append(&mut others);
+            } else if keys.len() > before {
+                let shares =
+                    |read: &'a Order| read.work.has_script() || keys_of(read).any(|key| keys.contains(key));
+                taken.extend(others.extract_if(.., |id| shares(order_of(*id))));
+            }
+            latest = taken.get(looked_at).map(|&id| order_of(id));
+            looked_at += 1;
+        }
+        taken.iter().for_each(|&id| self.remove(id));
         taken
+    }
+
+    #[inline]
+    fn link(&mut self, id: u32) -> Option<&mut Link> {
+        self.links.get_mut(id as usize)?.as_mut()
     }
 }
 
 #[inline]
-fn topics(order: &Order) -> impl Iterator<Item = Topic> {
-    (0..order.work.key_count())
-        .map(|key| (order.session, order.slot, FxBuildHasher.hash_one(order.work.key(key)) as u32))
+fn list_of((session, slot): (u64, u16)) -> usize {
+    (session ^ u64::from(slot)) as usize % LISTS
+}
+
+fn keys_of(order: &Order) -> impl Iterator<Item = &[u8]> {
+    (0..order.work.key_count()).map(|key| order.work.key(key))
 }
 
 #[cfg(test)]
@@ -74,12 +100,16 @@ mod tests {
     use tenure_commands::Call;
     use tenure_orders::Work;
     use tenure_resp::{Protocol, Request};
+    use tenure_scripts::Eval;
 
     use super::*;
 
     fn order(command: &str) -> Order {
-        let work =
-            Work::Call(Call::new(Request::from_arguments(&Vec::from_iter(command.split(' ')))).unwrap());
+        let call = Call::new(Request::from_arguments(&Vec::from_iter(command.split(' ')))).unwrap();
+        let work = match command.starts_with("EVAL") {
+            true => Work::Eval(Box::new(Eval { call, source: Err(String::new()) })),
+            false => Work::Call(call),
+        };
         Order {
             work,
             protocol: Protocol::Resp2,
@@ -91,13 +121,30 @@ mod tests {
         }
     }
 
+    fn taken(ahead: &[&str], answered: &[u32], write: &str) -> BTreeSet<u32> {
+        let (mut reads, ahead) = (Reads::default(), Vec::from_iter(ahead.iter().map(|read| order(read))));
+        (0..).zip(&ahead).for_each(|(id, read)| reads.add(id, read));
+        answered.iter().for_each(|&id| reads.remove(id));
+        let write = order(write);
+        let mut take = || reads.take_ahead_of(&write, |id| &ahead[id as usize]);
+        let (first, second) = (take(), take());
+        assert_eq!(second, []);
+        first.into_iter().collect()
+    }
+
     #[test]
     fn a_write_takes_every_read_that_shares_a_key_with_one_that_it_takes() {
-        let mut reads = Reads::default();
-        for (id, read) in (0..).zip(["GET z", "GET other", "MGET z y", "MGET y x"]) {
-            reads.add(&order(read), (id, 0), |_| true);
-        }
-        let taken = BTreeSet::from_iter(reads.take_ahead_of(&order("INCR x")).into_iter().map(|(id, _)| id));
-        assert_eq!(taken, [0, 2, 3].into());
+        assert_eq!(taken(&["GET z", "GET other", "MGET z y", "MGET y x"], &[], "INCR x"), [0, 2, 3].into());
+    }
+
+    #[test]
+    fn a_script_shares_every_key_of_its_slot() {
+        assert_eq!(taken(&["GET y", "GET z"], &[], "EVAL s 1 x"), [0, 1].into());
+        assert_eq!(taken(&["GET y", "EVAL_RO s 1 z"], &[], "INCR x"), [0, 1].into());
+    }
+
+    #[test]
+    fn an_answered_read_is_not_taken_and_hides_no_other() {
+        assert_eq!(taken(&["GET x"; 6], &[5, 2, 0, 3], "INCR x"), [1, 4].into());
     }
 }
