@@ -722,8 +722,8 @@ The code was read at `3fb8f5c`, and these were tried on pools of four to six pro
 Both failures came from asking the roots, which say only that a repair has nothing left to do. Now the planner first runs `check`, and `accept-loss` marks every node that was given up as not to be erased.
 The planner reads the order and the member's entry again after the check. It costs a reading of the whole pool for each returning member, which has not been timed on a large one.
 
-**Open: a kept disk cannot be used once the damage has been copied.** `accept-loss --member N` was expected to take it back, but answers that all it held has another copy. To see that, run it at the end of
-`a_returning_disk_is_kept_while_the_pool_has_damage`. Reading every other copy before a declaration would prevent it, but would delay each repair, and let one bad record stop it.
+**A kept disk could not be used once the damage had been copied,** since no pointer led there. `accept-loss --member N` answered that all it held had another copy. Now it searches that disk for a sound record
+with the same key, length and CRC, and swaps it in. Reading every other copy before a declaration would prevent it, but would delay each repair, and let one bad record stop it.
 
 From reading alone:
 

@@ -54,6 +54,6 @@ pub use log::{Key, Write};
 pub use migrate::{Migrated, copy_indices, migrate, migrate_laggard};
 pub use partition::{Partition, Site, Value};
 pub use prepare::{format_member, found_member};
-pub use salvage::{accept_loss, lacks_data};
+pub use salvage::{accept_loss, lacks_data, mend_values};
 pub use segments::Counters;
 pub use space::used_segments;

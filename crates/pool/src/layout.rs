@@ -121,7 +121,7 @@ impl Layout {
         self.reserve_address() + u64::from(RESERVE_BYTES) + u64::from(index) * u64::from(self.segment_bytes)
     }
 
-    pub(crate) fn segments_in(&self, size: u64) -> u32 {
+    pub fn segments_in(&self, size: u64) -> u32 {
         let count = size.saturating_sub(self.segment_address(0)) / u64::from(self.segment_bytes);
         // An index's top bit is a flag.
         count.min(i32::MAX as u64) as u32

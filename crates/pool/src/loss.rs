@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use futures_util::future::join_all;
 use tenure_host::sleep;
-use tenure_verbs::LinkLost;
+use tenure_verbs::{Link, LinkLost};
 
 use crate::disk::Disk;
 use crate::init::prepare;
@@ -166,6 +166,11 @@ impl Pool {
                 .then_some((superblock.member, disk.address))
         };
         join_all(addresses.iter().chain(of_lost).map(identify)).await.into_iter().flatten().collect()
+    }
+
+    /// For reading one of [those](Self::former_disks).
+    pub async fn link_to_former_disk(&self, id: MemberId, address: &str) -> Result<Link, PoolError> {
+        Ok(Disk::find(address, &self.0.secrets).await.map_err(|cause| self.unreachable(id, cause))?.link)
     }
 
     /// Has this process look for the member at `address`, unless its present disk still answers where it was.

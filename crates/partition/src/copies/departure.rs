@@ -247,7 +247,7 @@ pub(super) async fn live_bytes(segments: &Segments, id: PartitionId, is_exact: b
 }
 
 /// Reads a partition's index beside its owner, and counts something in it.
-pub(super) async fn recover<T>(
+pub(crate) async fn recover<T>(
     segments: &Segments,
     id: PartitionId,
     count: impl AsyncFn(Recovery) -> Result<T, Error>,

@@ -23,6 +23,7 @@ use tenure_pool::{MemberId, Pool};
 
 pub use self::caretaker::{Need, keep_orders};
 pub(crate) use self::check::Checks;
+pub(crate) use self::departure::recover;
 pub use self::departure::{
     declare_lost, drain, drain_together, insist_on_room_after_moves, insist_on_room_at, replace_empty_disks,
 };

@@ -17,7 +17,7 @@ use super::place::{Place, UNIT};
 
 pub const HEADER_BYTES: usize = 16;
 pub const MARKER_BYTES: usize = 32;
-const CHECK_BYTES: usize = 6;
+pub const CHECK_BYTES: usize = 6;
 const CHECK_MASK: u64 = (1 << (8 * CHECK_BYTES)) - 1;
 const KEY_LENGTH_BITS: u32 = 13;
 const DEADLINE_BYTES: usize = 8;

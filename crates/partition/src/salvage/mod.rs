@@ -5,6 +5,7 @@
 
 mod headers;
 mod partition;
+mod values;
 
 use std::rc::Rc;
 
@@ -14,6 +15,7 @@ use tenure_pool::{Health, Leases, MemberId, PartitionId, Pool, PoolError};
 
 use self::headers::Claims;
 pub(crate) use self::headers::{has_invalid_header, orphan_invalid};
+pub use self::values::mend_values;
 use crate::{Error, Site, check};
 
 const AT_ONCE: usize = 8;

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::{Result, bail, ensure};
-use tenure_partition::{accept_loss, format_member, lacks_data, migrate, migrate_laggard};
+use tenure_partition::{accept_loss, format_member, lacks_data, mend_values, migrate, migrate_laggard};
 use tenure_pool::{MemberId, Migration, MigrationOptions, Pool, PoolError};
 
 use crate::flags::{self, PoolArgs};
@@ -21,21 +21,21 @@ pub struct Args {
 }
 
 /// A disk that was given up too soon may hold what the pool lacks, so it is taken back before anything is forgotten.
+/// Returns its address, if this command names one.
 async fn insist_on_former_disks(
     pool: &Pool,
     member: MemberId,
     address: Option<&str>,
     listed: &[String],
-) -> Result<()> {
+) -> Result<Option<String>> {
     let (former, usual) = (pool.former_disks(listed).await, pool.address(member));
-    let is_taken_back =
-        former.iter().any(|(id, at)| *id == member && address.or(usual.as_deref()) == Some(at));
+    let named = former.iter().find(|(id, at)| *id == member && address.or(usual.as_deref()) == Some(at));
     match former.first() {
-        Some((id, at)) if pool.layout().copies > 1 && !is_taken_back => bail!(
+        Some((id, at)) if pool.layout().copies > 1 && named.is_none() => bail!(
             "a disk that memory node {id} had still answers at {at}, and may hold what is missing; nothing was changed. \
              Take it back with `tenure accept-loss --member {id} --address {at}`, or stop it if it is out of date"
         ),
-        _ => Ok(()),
+        _ => Ok(named.filter(|_| pool.layout().copies > 1).map(|(_, at)| at.clone())),
     }
 }
 
@@ -65,7 +65,17 @@ pub fn run(args: Args) -> Result<()> {
 async fn accept_first(pool: &Pool, losses: &[Loss], listed: &[String]) -> Result<()> {
     let ((member, address), later) = losses.split_first().expect("--member is required");
     let (member, address) = (*member, address.as_deref());
-    insist_on_former_disks(pool, member, address, listed).await?;
+    if let Some(former) = insist_on_former_disks(pool, member, address, listed).await?
+        && let mended @ 1.. = mend_values(pool, member, &former).await?
+    {
+        writeln!(io::stdout(), "Restored {mended} damaged values from the disk at {former}.")?;
+        if !lacks_data(pool, member).await? {
+            return Ok(writeln!(
+                io::stdout(),
+                "Nothing was given up. Run `tenure repair`, and then `tenure check`."
+            )?);
+        }
+    }
     for (other, address) in later {
         if let Some(address) = address {
             pool.look_for_replacement(*other, address).await?;

@@ -138,6 +138,11 @@ fn a_returning_disk_is_kept_while_the_pool_has_damage() {
     site.start(1);
     site.memory[1].process.as_ref().unwrap().expect("its disk is kept: `tenure check` does not pass");
     fails(&site.line("check"), "is invalid");
+    assert!(succeeds(&site.line("accept-loss --member 1")).contains("Nothing was given up"));
+    site.restart_compute();
+    site.read(KEYS);
+    succeeds(&site.line("repair"));
+    site.memory[1].process.as_ref().unwrap().expect("starting empty");
 }
 
 #[test]
