@@ -1,6 +1,6 @@
 """Clients give up on writes after 0.1 to 1 s, and go on through either of two gateways, which fail too: BINARY [SECONDS].
 
-No write may land behind a later one of its client.
+No write may land behind a later one of its client. Half are scripts that do not declare their key.
 """
 
 import collections
@@ -25,7 +25,8 @@ def case(lab, _):
             client = Pinned(rng.choice(gateways).address, patience)
             for _ in range(rng.choice([1, 1000])):
                 keys, version = [f"{name}:{n}" for n in rng.sample(range(4), rng.choice([1, 4]))], version + 1
-                replies = client.ask([("SET", key, version, "GET") for key in keys])
+                ways = [rng.choice([(), ("EVAL", "return redis.call(unpack(ARGV))", 1, f"{{{key}}}")]) for key in keys]
+                replies = client.ask([(*way, "SET", key, version, "GET") for way, key in zip(ways, keys)])
                 for key, reply in zip(keys, replies):
                     counts[reply[:60] if isinstance(reply, Error) else "answered"] += 1
                     if not isinstance(reply, Error):

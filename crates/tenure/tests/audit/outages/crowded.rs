@@ -1,6 +1,6 @@
 //! One of three memory nodes is away from a pool that overwrites have filled with garbage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -113,11 +113,21 @@ fn idle_owners_make_room_rather_than_let_puts_be_refused() {
 }
 
 /// Whole pairs' garbage is used up early. The member that returns is then the only source of what it held.
+/// Of the [`spread`] keys, those that are or have been in a node's files.
+fn held_by(trial: &Trial, node: usize) -> BTreeSet<usize> {
+    let disk = trial.fleet.data_directory(Memory(node)).join("disk");
+    let files = ["journal", "image"].map(|name| std::fs::read(disk.join(name)).unwrap());
+    let number = |record: &[u8]| str::from_utf8(record.get(..16)?).ok()?.split_once("}0vvvv")?.0.parse().ok();
+    files.iter().flat_map(|file| file.split(|&byte| byte == b'{')).filter_map(number).collect()
+}
+
 #[test]
 fn no_value_moves_however_long_outages_last() {
     const KEYS: usize = MOST_KEYS * 19 / 20;
     let mut trial = start();
     load(&mut trial, 0..KEYS);
+    let before = [0, 1, 2].map(|node| held_by(&trial, node));
+    assert!(before.iter().map(BTreeSet::len).sum::<usize>() > KEYS);
     for node in [Memory(1), Memory(0)] {
         trial.fleet.kill(node).unwrap();
         // A fifth of the keys are never written again.
@@ -130,6 +140,10 @@ fn no_value_moves_however_long_outages_last() {
     }
     assert!(total(&trial, "survivor_bytes") > MEMORY_BYTES);
     assert_eq!(total(&trial, "relocated_bytes"), 0);
+    let arrived = |node| held_by(&trial, node).difference(&before[node]).filter(|&key| key % 5 == 0).count();
+    // A name can be split between the journal and the image, so a few prove nothing.
+    let arrived = (0..3).map(arrived).sum::<usize>();
+    assert!(arrived <= KEYS / 1000, "{arrived} unchanged values reached nodes that had not held them");
     trial.check();
 }
 
