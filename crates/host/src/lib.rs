@@ -99,6 +99,10 @@ pub trait Host {
     fn ends(&self, _socket: SocketId) -> Option<Ends> {
         None
     }
+    /// About how many bytes have arrived and are still to be read.
+    fn unread_bytes(&self, socket: SocketId) -> u64;
+    /// Closes the sending half, behind what has been written.
+    fn finish_sending(&self, socket: SocketId);
     /// Tells the peer now, and not with the next reply, that its bytes have come.
     fn acknowledge(&self, _socket: SocketId) {}
     fn wake_handle(&self) -> Arc<dyn WakeHandle>;

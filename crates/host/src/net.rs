@@ -179,6 +179,16 @@ impl Stream {
         open_in <= turn && (hung_up_at.is_some() || self.0.host.has_hung_up(self.0.id))
     }
 
+    /// See [`Host::unread_bytes`].
+    pub fn unread_bytes(&self) -> u64 {
+        if self.is_readable() { self.0.host.unread_bytes(self.0.id) } else { 0 }
+    }
+
+    /// See [`Host::finish_sending`].
+    pub fn finish_sending(&self) {
+        self.0.host.finish_sending(self.0.id);
+    }
+
     /// See [`Host::acknowledge`].
     pub fn acknowledge(&self) {
         self.0.host.acknowledge(self.0.id);

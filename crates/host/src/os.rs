@@ -314,6 +314,14 @@ impl Host for Os {
         Some(Ends { local: local?, remote: remote? })
     }
 
+    fn unread_bytes(&self, socket: SocketId) -> u64 {
+        self.socket(socket).and_then(|socket| Ok(rustix::io::ioctl_fionread(&*socket)?)).unwrap_or(0)
+    }
+
+    fn finish_sending(&self, socket: SocketId) {
+        _ = self.socket(socket).and_then(|socket| socket.shutdown(std::net::Shutdown::Write));
+    }
+
     fn acknowledge(&self, socket: SocketId) {
         // A connection that has failed says so at its next read.
         _ = self.socket(socket).and_then(|socket| socket.set_tcp_quickack(true));

@@ -227,6 +227,17 @@ impl Host for Layer {
         self.os.ends(socket)
     }
 
+    fn unread_bytes(&self, socket: SocketId) -> u64 {
+        self.os.unread_bytes(socket)
+    }
+
+    fn finish_sending(&self, socket: SocketId) {
+        match self.open.borrow_mut().get_mut(&socket) {
+            Some(open) => open.session.say_goodbye(self.raw(socket)),
+            None => self.os.finish_sending(socket),
+        }
+    }
+
     fn acknowledge(&self, socket: SocketId) {
         self.os.acknowledge(socket);
     }

@@ -13,39 +13,18 @@ use super::connection::{Connection, Port};
 use super::life::Life;
 use super::pauses::Pauses;
 use super::quirks::{Quirk, map_life};
+use super::rotation::Rotation;
 use crate::flight::Flight;
 
 const READ_ARENA_BYTES: usize = 1 << 20;
 /// Any socket takes this much at once.
 const SOCKET_BYTES: usize = 16 << 10;
 
-/// This many handshakes take about a tenth of a second.
-const STORM: usize = 256;
-
-#[derive(Default)]
-pub struct Rotation {
-    pub to_visit: RefCell<VecDeque<Rc<Connection>>>,
-    pub visit_wanted: Signal,
-    is_for_newcomers: bool,
-    took_newest: Cell<bool>,
-}
-
-impl Rotation {
-    /// In a storm, every other visit is to the newest. So handshakes that have begun are finished, and a witness or a pool
-    /// that opens one more connection does not wait for seconds.
-    #[inline]
-    pub fn next(&self) -> Option<Rc<Connection>> {
-        let mut to_visit = self.to_visit.borrow_mut();
-        self.took_newest.update(|took| !took && self.is_for_newcomers && to_visit.len() > STORM);
-        if self.took_newest.get() { to_visit.pop_back() } else { to_visit.pop_front() }
-    }
-}
-
 pub struct Clients {
     pub connections: RefCell<BTreeMap<u64, Rc<Connection>>>,
     /// Those that have sent something, and those that have not. A visit to the latter may be a TLS handshake, which
     /// costs as much as hundreds of requests.
-    pub rotations: [Rotation; 2],
+    pub rotations: [Rotation<Connection>; 2],
     pub to_write: RefCell<VecDeque<Rc<Connection>>>,
     pub write_wanted: Signal,
     pub arena: RefCell<Arena>,
@@ -61,8 +40,7 @@ impl Clients {
     pub fn new(most_bytes: usize, flight: Flight) -> Clients {
         Clients {
             connections: RefCell::default(),
-            rotations: [false, true]
-                .map(|is_for_newcomers| Rotation { is_for_newcomers, ..Rotation::default() }),
+            rotations: [false, true].map(Rotation::new),
             to_write: RefCell::default(),
             write_wanted: Signal::default(),
             arena: RefCell::new(Arena::new(READ_ARENA_BYTES)),
@@ -133,9 +111,7 @@ impl Clients {
     pub fn want_visit(&self, connection: &Rc<Connection>) {
         if !connection.awaits_visit.replace(true) {
             let is_new = connection.input.borrow().received_bytes() == 0 && !connection.is_ending();
-            let rotation = &self.rotations[usize::from(is_new)];
-            rotation.to_visit.borrow_mut().push_back(connection.clone());
-            rotation.visit_wanted.notify();
+            self.rotations[usize::from(is_new)].add(connection.clone());
         }
     }
 

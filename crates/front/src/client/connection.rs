@@ -23,6 +23,7 @@ use super::overtaking::Overtaking;
 use super::pacing::Pacing;
 use super::quirks::Quirk;
 use super::refusals::Refusals;
+use super::rotation::{Standing, Visited};
 use super::session::{Role, Session};
 use crate::flight::Flight;
 use crate::latency::Timing;
@@ -95,6 +96,7 @@ pub struct Connection {
     pub parked: Cell<Option<Box<Call>>>,
     /// Wants a visit when writing has made room.
     pub paused: Cell<bool>,
+    pub standing: Standing,
     pub awaits_visit: Cell<bool>,
     pub awaits_write: Cell<bool>,
     /// When the replies that are ready stop waiting for the rest of their burst.
@@ -102,6 +104,30 @@ pub struct Connection {
     pub charged: Cell<usize>,
     /// Of the task that passes on this socket's events, and runs its timers.
     pub waker: RefCell<Waker>,
+}
+
+impl Visited for Connection {
+    fn standing(&self) -> &Standing {
+        &self.standing
+    }
+
+    #[inline]
+    fn has_requests_left(&self) -> bool {
+        self.awaits_visit.get() || self.paused.get() && self.has_untaken_input()
+    }
+
+    fn would_queue_further_on(&self) -> bool {
+        self.flight.is_ample()
+    }
+
+    fn taken_bytes(&self) -> u64 {
+        let input = self.input.borrow();
+        input.received_bytes() - input.bytes() as u64
+    }
+
+    fn arrived_bytes(&self) -> u64 {
+        self.input.borrow().received_bytes() + self.stream.borrow().as_ref().map_or(0, Stream::unread_bytes)
+    }
 }
 
 impl Connection {
@@ -138,6 +164,7 @@ impl Connection {
             flight,
             parked: Cell::new(None),
             paused: Cell::new(false),
+            standing: Standing::default(),
             awaits_visit: Cell::new(false),
             awaits_write: Cell::new(false),
             lingers_until: Cell::new(None),

@@ -16,6 +16,7 @@ mod pacing;
 mod pauses;
 mod quirks;
 mod refusals;
+mod rotation;
 mod session;
 
 pub use clients::Clients;

@@ -35,7 +35,7 @@ pub async fn read_requests(front: Rc<Front>, rotation: usize) {
     let rotation = &clients.rotations[rotation];
     let (mut group, mut effort) = (Vec::new(), 0);
     loop {
-        rotation.visit_wanted.until(|| !rotation.to_visit.borrow().is_empty()).await;
+        rotation.until_one_is_due().await;
         if time_slice.is_over() {
             time_slice.next().await;
         }
@@ -66,7 +66,9 @@ pub async fn read_requests(front: Rc<Front>, rotation: usize) {
             backlog::check(&front, &connection);
             charge(&front, &connection, connection.buffered_bytes());
             let bytes = clients.bytes().saturating_sub(before + requests * OPERATION_BYTES);
-            effort += REQUESTS_PER_SOCKET + requests + bytes / BYTES_PER_REQUEST;
+            let visit = REQUESTS_PER_SOCKET + requests + bytes / BYTES_PER_REQUEST;
+            rotation.note_visit(&connection, visit as u64);
+            effort += visit;
             if effort >= REQUESTS_PER_TURN {
                 effort = 0;
                 next_turn().await;

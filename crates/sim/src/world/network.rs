@@ -296,6 +296,14 @@ impl Network {
         }
     }
 
+    pub(super) fn unread_bytes(&self, id: PipeId) -> u64 {
+        self.state.borrow().pipes[id ^ 1].arrived.len() as u64
+    }
+
+    pub(super) fn finish_sending(&self, world: &World, id: PipeId) {
+        self.state.borrow_mut().send(world, id, Packet::End);
+    }
+
     pub(super) fn deliver(&self, world: &World, id: PipeId) {
         let state = &mut *self.state.borrow_mut();
         while let Some(&(time, _)) = state.pipes[id].in_flight.front() {

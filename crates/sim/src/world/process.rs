@@ -350,6 +350,14 @@ impl Host for Machine {
         }
     }
 
+    fn unread_bytes(&self, socket: SocketId) -> u64 {
+        self.pipe(socket).map_or(0, |pipe| self.world.network.unread_bytes(pipe))
+    }
+
+    fn finish_sending(&self, socket: SocketId) {
+        self.pipe(socket).into_iter().for_each(|pipe| self.world.network.finish_sending(&self.world, pipe));
+    }
+
     fn has_hung_up(&self, socket: SocketId) -> bool {
         self.pipe(socket).is_ok_and(|pipe| self.world.network.has_ended(pipe))
     }

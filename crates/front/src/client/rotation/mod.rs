@@ -1,0 +1,271 @@
+//! Whose requests are taken next. Nothing is refused, so each connection keeps its order (journal/overload.md).
+//!
+//! - M8: a connection that asks for a small part of what the others do waits for as small a part of a round.
+//! - M9: once requests have waited for very long, serving all alike would make every answer late. So connections that are
+//!   behind are **deferred**. They share a sixteenth of the effort. Whatever else the others leave goes to one of them after
+//!   another, until it has caught up.
+//!
+//! Waits are measured in **effort**, which counts requests taken. So a pause, or a slow pool, makes nobody late.
+
+#[cfg(test)]
+mod tests;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::{Signal, hooks, timeout};
+
+/// This many handshakes take about a tenth of a second.
+const STORM: usize = 256;
+/// About a third of a second. Clients that have fewer requests than this under way in all are never deferred.
+const OVERLOADED: u64 = 128 << 10;
+/// The limit instead, while some deferred connection has a long backlog.
+const LATE: u64 = 16 << 10;
+/// A pipeline may take a few rounds, however long those are. An overload shows in one that is longer than this.
+const PIPELINE: u64 = 128;
+const LONG_BACKLOG_BYTES: u64 = 32 << 10;
+/// One part of this many keeps all the deferred going.
+const PARTS: u64 = 16;
+/// For each deferred connection, the others may wait this long. Visited at once, they would spend all on system calls.
+const GATHERING: u64 = 64;
+/// One that has not caught up with this much lets the next try.
+const STINT: u64 = 4 * OVERLOADED;
+/// A round of less effort than this is over within a few turns, in any order.
+const SHORT_ROUND: u64 = 1 << 10;
+/// How often it looks whether the deferred may go on, while nobody else has anything.
+const POLL: Duration = Duration::from_micros(200);
+
+type Rank = i64;
+
+pub trait Visited {
+    fn standing(&self) -> &Standing;
+    fn has_requests_left(&self) -> bool;
+    /// So much is under way that more would wait at an owner or at the pool, where all are served alike.
+    fn would_queue_further_on(&self) -> bool;
+    fn taken_bytes(&self) -> u64;
+    /// With those in its socket, which may take a system call.
+    fn arrived_bytes(&self) -> u64;
+}
+
+#[derive(Default)]
+pub struct Standing {
+    last_effort: Cell<u64>,
+    /// A request that is still to be taken had come by then. Its **lap** ends when all of those have been.
+    lap_began: Cell<Option<u64>>,
+    /// As a count of bytes. It is looked up only for a lap that is not soon over.
+    lap_ends: Cell<Option<u64>>,
+    last_lap: Cell<u64>,
+    /// Its place among the deferred.
+    rank: Cell<Option<Rank>>,
+    /// Since it was given that, or last had nothing left.
+    spent: Cell<u64>,
+}
+
+pub struct Rotation<T> {
+    round: RefCell<VecDeque<Rc<T>>>,
+    /// Those that want a visit, by rank.
+    deferred: RefCell<BTreeMap<Rank, Rc<T>>>,
+    wanted: Signal,
+    is_for_newcomers: bool,
+    took_newest: Cell<bool>,
+    /// All so far, which serves as the clock.
+    effort: Cell<u64>,
+    /// A running mean, times [`PARTS`].
+    usual_visit: Cell<u64>,
+    deferrals: Cell<u64>,
+    overloaded_until: Cell<u64>,
+    /// The lowest rank that has yet to be kept going in this round of them, and when.
+    next_in_turn: Cell<(Rank, u64)>,
+    next_catching_up: Cell<u64>,
+    next_deferral: Cell<u64>,
+    /// When one that is not deferred was last left behind. Gathering begins again slowly.
+    gathers_from: Cell<u64>,
+}
+
+impl<T: Visited> Rotation<T> {
+    pub fn new(is_for_newcomers: bool) -> Rotation<T> {
+        Rotation {
+            round: RefCell::default(),
+            deferred: RefCell::default(),
+            wanted: Signal::default(),
+            is_for_newcomers,
+            took_newest: Cell::new(false),
+            effort: Cell::new(0),
+            usual_visit: Cell::new(0),
+            deferrals: Cell::new(0),
+            overloaded_until: Cell::new(0),
+            next_in_turn: Cell::default(),
+            next_catching_up: Cell::new(0),
+            next_deferral: Cell::new(0),
+            gathers_from: Cell::new(0),
+        }
+    }
+
+    /// For one that wants a visit, and is not waiting for one.
+    #[inline]
+    pub fn add(&self, connection: Rc<T>) {
+        let standing = connection.standing();
+        standing.lap_began.update(|since| since.or(Some(self.effort.get())));
+        if let Some(rank) = standing.rank.get() {
+            self.deferred.borrow_mut().insert(rank, connection);
+        } else {
+            let round = &mut *self.round.borrow_mut();
+            let (waiting, usual) = (round.len() as u64, self.usual_visit.get());
+            if self.is_light(standing) && waiting * usual > PARTS * SHORT_ROUND {
+                round.insert(
+                    (waiting * PARTS * standing.last_effort.get()).div_ceil(usual) as usize,
+                    connection,
+                );
+            } else {
+                round.push_back(connection);
+            }
+        }
+        self.wanted.notify();
+    }
+
+    pub async fn until_one_is_due(&self) {
+        self.wanted.until(|| !self.round.borrow().is_empty() || !self.deferred.borrow().is_empty()).await;
+        if self.round.borrow().is_empty() && !self.is_for_the_deferred() {
+            let has_come = self.wanted.until(|| !self.round.borrow().is_empty());
+            timeout(POLL, has_come).await;
+        }
+    }
+
+    #[inline]
+    pub fn next(&self) -> Option<Rc<T>> {
+        if self.is_for_newcomers {
+            return self.next_newcomer();
+        }
+        loop {
+            if !self.deferred.borrow().is_empty() && self.is_for_the_deferred() {
+                return Some(self.next_deferred());
+            }
+            let connection = self.round.borrow_mut().pop_front()?;
+            if !self.is_too_late(connection.standing()) && !hooks::provoke("front: defer a connection") {
+                return Some(connection);
+            }
+            self.defer(connection);
+        }
+    }
+
+    /// In a storm, every other visit is to the newest. So handshakes that have begun are finished, and a witness or a pool
+    /// that opens one more connection does not wait for seconds.
+    fn next_newcomer(&self) -> Option<Rc<T>> {
+        let mut round = self.round.borrow_mut();
+        self.took_newest.update(|took| !took && round.len() > STORM);
+        if self.took_newest.get() { round.pop_back() } else { round.pop_front() }
+    }
+
+    #[inline]
+    fn is_light(&self, standing: &Standing) -> bool {
+        4 * PARTS * standing.last_effort.get() < self.usual_visit.get()
+    }
+
+    #[inline]
+    fn lateness(&self, standing: &Standing) -> u64 {
+        standing.lap_began.get().map_or(0, |since| self.effort.get().saturating_sub(since))
+    }
+
+    /// All fall behind together. So only a quarter are deferred in one lap, and none that is catching up.
+    #[inline]
+    fn is_too_late(&self, standing: &Standing) -> bool {
+        let (effort, lateness) = (self.effort.get(), self.lateness(standing));
+        let is_too_late = lateness > LATE
+            && (effort < self.overloaded_until.get()
+                || lateness > OVERLOADED && standing.spent.get() > PIPELINE)
+            && lateness > standing.last_lap.get() / 8 * 7
+            && effort >= self.next_deferral.get()
+            && !self.is_light(standing);
+        if is_too_late {
+            self.next_deferral
+                .set(effort + 4 * lateness.min(OVERLOADED) / (self.round.borrow().len() as u64 + 8));
+        }
+        is_too_late
+    }
+
+    /// One that has just fallen behind goes first, since it has the least to make up.
+    #[cold]
+    fn defer(&self, connection: Rc<T>) {
+        hooks::probe("front: a connection was deferred");
+        self.deferrals.update(|count| count + 1);
+        let (standing, count) = (connection.standing(), self.deferrals.get() as Rank);
+        let rank = if standing.rank.get().is_none() { -count } else { count };
+        standing.rank.set(Some(rank));
+        standing.spent.set(0);
+        self.deferred.borrow_mut().insert(rank, connection);
+    }
+
+    fn is_for_the_deferred(&self) -> bool {
+        let gathering = (GATHERING * self.deferred.borrow().len() as u64).min(LATE / 2);
+        let gathering = gathering.min(self.effort.get().saturating_sub(self.gathers_from.get()) / PARTS);
+        self.effort.get() >= self.next_in_turn.get().1
+            || self.round.borrow().front().is_none_or(|first| self.lateness(first.standing()) < gathering)
+                && self.deferred.borrow().values().next().is_some_and(|first| !first.would_queue_further_on())
+    }
+
+    #[cold]
+    fn next_deferred(&self) -> Rc<T> {
+        let (effort, (rank_in_turn, due)) = (self.effort.get(), self.next_in_turn.get());
+        let is_in_turn = effort >= due || effort < self.next_catching_up.get();
+        let least = if is_in_turn { rank_in_turn } else { Rank::MIN };
+        let (rank, connection) = loop {
+            let mut deferred = self.deferred.borrow_mut();
+            let rank = *deferred.range(least..).chain(&*deferred).next().expect("one is deferred").0;
+            let connection = deferred.remove(&rank).expect("it was just found");
+            if connection.standing().spent.get() < STINT {
+                break (rank, connection);
+            }
+            drop(deferred);
+            self.defer(connection);
+        };
+        let likely = connection.standing().last_effort.get().max(1);
+        if is_in_turn {
+            self.next_in_turn.set((rank + 1, effort + PARTS * likely));
+        } else {
+            // Half at most, since a client that sends as fast as it is answered never catches up.
+            self.next_catching_up.set(effort + 2 * likely);
+        }
+        connection
+    }
+
+    #[inline]
+    pub fn note_visit(&self, connection: &T, effort: u64) {
+        let standing = connection.standing();
+        standing.last_effort.set(effort);
+        self.effort.update(|all| all + effort);
+        self.usual_visit.update(|usual| usual - usual / PARTS + effort);
+        standing.spent.update(|spent| spent + effort);
+        if self.is_for_newcomers || !connection.has_requests_left() {
+            standing.lap_began.set(None);
+            standing.lap_ends.set(None);
+            standing.last_lap.set(0);
+            standing.spent.set(0);
+            standing.rank.set(None);
+        } else if self.lateness(standing) > SHORT_ROUND {
+            self.note_backlog(connection);
+        }
+    }
+
+    fn note_backlog(&self, connection: &T) {
+        let (standing, effort) = (connection.standing(), self.effort.get());
+        let (lateness, is_deferred) = (self.lateness(standing), standing.rank.get().is_some());
+        let ends = standing.lap_ends.get().unwrap_or_else(|| connection.arrived_bytes());
+        let bytes_left = ends.saturating_sub(connection.taken_bytes());
+        standing.lap_ends.set((bytes_left > 0).then_some(ends));
+        if is_deferred && bytes_left > LONG_BACKLOG_BYTES {
+            self.overloaded_until.set(effort + OVERLOADED);
+        } else if !is_deferred && lateness > LATE / 4 {
+            self.gathers_from.set(effort);
+        }
+        if bytes_left == 0 {
+            standing.lap_began.set(Some(effort));
+            standing.last_lap.set(lateness);
+            if lateness <= LATE / 4 {
+                let waiting = standing.rank.take().and_then(|rank| self.deferred.borrow_mut().remove(&rank));
+                self.round.borrow_mut().extend(waiting);
+            }
+        }
+    }
+}
