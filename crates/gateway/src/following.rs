@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::try_join;
-use tenure_host::{Instant, Stream, hooks, now, random_below, sleep, timeout};
+use tenure_host::{Instant, Stream, TLS_REQUIRED, hooks, now, random_below, sleep, timeout};
 use tenure_orders::bulletin::{self, Bulletin};
 use tenure_orders::handshake::Callee;
 use tenure_orders::link::Reader;
@@ -67,6 +67,15 @@ pub async fn follow(news: Rc<News>, seeds: Vec<String>, login: Login) {
             match &failure {
                 Failure::WrongNode => {
                     tracing::warn!(node = address, "waiting for the cluster: this node is of another pool")
+                }
+                Failure::Refused(error) if error.starts_with("NOAUTH") => {
+                    tracing::warn!(
+                        node = address,
+                        "the cluster requires a password; give --cluster-password-file"
+                    )
+                }
+                Failure::Refused(error) if error == TLS_REQUIRED[1..].trim_end() => {
+                    tracing::warn!(node = address, "the cluster requires TLS; give --tls-ca")
                 }
                 failure => tracing::warn!(node = address, "waiting for the cluster: {failure}"),
             }

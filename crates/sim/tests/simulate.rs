@@ -70,6 +70,7 @@ const SABOTAGES: &[&str] = &[
     "S23",
     "S24",
     "S25",
+    "S44",
     "S26",
     "S19.committed",
     "S19.graves",

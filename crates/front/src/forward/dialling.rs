@@ -50,12 +50,18 @@ pub async fn dial(front: &Front, channel: &Channel, node: NodeId, address: &str)
         );
         try_join3(receive, send, cut_off::announce(front, channel, node)).await
     };
-    let Err(failure) = try_join(converse, notice_silence(front, channel, node)).await;
+    let mut silence = Duration::ZERO;
+    let Err(failure) = try_join(converse, notice_silence(front, channel, node, &mut silence)).await;
     hooks::probe("front: a channel to another node failed");
+    if reached {
+        front.counters.channel_failures.add();
+        tracing::debug!(peer = address, "a channel has ended: {failure}");
+    }
     news::note_break(front, node);
     for (mut operation, has_left) in channel.close() {
         // Else each try at a node beyond a split would add seconds to the time for which work is held.
         operation.held_since = operation.held_since.or(channel.quiet_since.get());
+        front.lanes.with(operation.order.partition, |lane| lane.outage = lane.outage.max(silence));
         let may_have_run = has_left && !hooks::sabotaged("S16.resend");
         settle_forwarded(
             front,
@@ -87,8 +93,12 @@ pub async fn dial(front: &Front, channel: &Channel, node: NodeId, address: &str)
     sleep(pause).await;
 }
 
-async fn notice_silence(front: &Front, channel: &Channel, node: NodeId) -> Result<Infallible, Failure> {
-    let mut silence = Duration::ZERO;
+async fn notice_silence(
+    front: &Front,
+    channel: &Channel,
+    node: NodeId,
+    silence: &mut Duration,
+) -> Result<Infallible, Failure> {
     loop {
         channel.activity.until(|| channel.is_waiting()).await;
         let (began, before) = (now(), channel.answers_received.get());
@@ -98,12 +108,12 @@ async fn notice_silence(front: &Front, channel: &Channel, node: NodeId) -> Resul
         channel.quiet_since.update(|since| since.filter(|_| has_not_answered));
         // Counted in checks, so that this front's own pause is not held against the other node.
         let is_silent = has_not_answered && channel.heard_at.get() < began;
-        silence = if is_silent { silence + SILENCE_CHECK } else { Duration::ZERO };
-        if is_silent && front.config.is_gateway() && has_a_better_way(front, channel, node, silence) {
+        *silence = if is_silent { *silence + SILENCE_CHECK } else { Duration::ZERO };
+        if is_silent && front.config.is_gateway() && has_a_better_way(front, channel, node, *silence) {
             return Err(Failure::Silent);
         }
         let is_alive = front.placement.routes().is_alive(node);
-        if channel.given_up.get() || silence >= SILENCE_PATIENCE || has_not_answered && !is_alive {
+        if channel.given_up.get() || *silence >= SILENCE_PATIENCE || has_not_answered && !is_alive {
             return Err(Failure::Silent);
         }
     }

@@ -7,7 +7,7 @@ use tenure_host::{Stream, now, timeout};
 use tenure_orders::gauge::Charge;
 use tenure_orders::link::{Reader, WINDOW_BYTES, long_bytes};
 use tenure_orders::wire::{self, Head, ToFront};
-use tenure_orders::{Answered, FREE_REPLY_BYTES, Failure, NodeId};
+use tenure_orders::{Answer, Answered, FREE_REPLY_BYTES, Failure, NodeId, PartitionId};
 
 use crate::channel::Channel;
 use crate::news::hear;
@@ -16,6 +16,8 @@ use crate::state::Front;
 
 /// An answer waits for room for no longer, so that its owner does not give this front up.
 const ANSWERS_PATIENCE: Duration = Duration::from_secs(2);
+/// S44: the most that counts of a try which an owner gave up. A write outlasts one such, but not two.
+const OWNERS_FAILURE: Duration = Duration::from_millis(1200);
 
 pub async fn receive(
     front: &Front,
@@ -36,6 +38,9 @@ pub async fn receive(
         match message {
             ToFront::Answer { id, answer } => {
                 channel.take_answered(id, answer, |operation, answer| {
+                    if !matches!(answer, Answer::Reply(_)) {
+                        note_return(front, operation.order.partition, &answer);
+                    }
                     settle_forwarded(front, Answered::new(operation, answer))
                 });
                 if long_bytes(head.reply_bytes()) > 0 {
@@ -51,10 +56,19 @@ pub async fn receive(
             }
             ToFront::News(news) => hear(front, Some(node), *news),
             ToFront::Doubt { id } => {
+                front.counters.doubted_writes.add();
                 channel.doubted.borrow_mut().push((id, channel.with_write(id, |write| write.serial)));
                 channel.activity.notify();
             }
         }
+    }
+}
+
+#[cold]
+fn note_return(front: &Front, partition: PartitionId, answer: &Answer) {
+    front.counters.returned.add();
+    if matches!(answer, Answer::Refused(_) | Answer::Unknown) {
+        front.lanes.with(partition, |lane| lane.outage = lane.outage.max(OWNERS_FAILURE));
     }
 }
 

@@ -91,7 +91,7 @@ fn prepare_repeat(write: &mut Operation) {
     if let Some(sending) = &mut write.order.sending {
         sending.is_repeat = !hooks::sabotaged("S21");
     }
-    write.held_since = Some(write.timing.began());
+    write.held_since.get_or_insert(write.timing.began());
     if let Origin::Client(connection, ticket) = &write.origin {
         connection.overtaking.borrow_mut().note_run(*ticket, false);
     }

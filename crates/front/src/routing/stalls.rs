@@ -11,7 +11,7 @@ use super::destination::{is_expected_soon, moved_to_owner};
 use super::given_up::{STALE, gives_up_waiting};
 use super::submit::{submit, way_for};
 use crate::client::Port;
-use crate::operation::{Operation, Origin};
+use crate::operation::{Operation, Operations, Origin};
 use crate::replies::{answer_from_cover, conclude, not_sent};
 use crate::state::Front;
 use crate::state::lanes::{Lane, SHORTEST_PAUSE, Stall, Way};
@@ -29,6 +29,10 @@ const HOLD_WITHOUT_HOME: Duration = Duration::from_secs(1);
 const OUTAGE: Duration = Duration::from_secs(1);
 /// How long a lane that has a new destination waits for the answers that the old one owes.
 const DRAIN_PATIENCE: Duration = Duration::from_millis(500);
+/// The most that a gateway counts for one try, or for one pause of its own.
+const LONGEST_TRY: Duration = Duration::from_millis(100);
+/// After a try has failed, this many go ahead of the rest.
+const SCOUTS: usize = 16;
 const TICK: Duration = Duration::from_millis(1);
 const TRY_AGAIN: Bytes = Bytes::from_static(b"-TRYAGAIN the slot is changing owner; nothing was changed\r\n");
 
@@ -50,6 +54,10 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
     front.backend.doubt(partition);
     let mut held = Vec::with_capacity(stall.held.len());
     let is_drained = lanes.with(partition, |lane| lane.in_flight == 0);
+    let is_timed = is_drained || !front.config.is_gateway();
+    if is_drained && front.config.is_gateway() {
+        lanes.with(partition, |lane| excuse_slowness(lane, &mut stall.held, now));
+    }
     for mut operation in stall.held {
         if let Some(cover) =
             operation.cover().filter(|_| operation.is_in_doubt && is_drained && !hooks::sabotaged("S25"))
@@ -63,7 +71,8 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
             true if !front.config.is_gateway() && is_overtaken(&operation) => Some(Answer::Unknown),
             _ => {
                 operation.is_in_doubt = false;
-                reason_to_give_up(front, &operation, now).map(|refusal| not_sent(&operation, refusal))
+                reason_to_give_up(front, &operation, now, is_timed)
+                    .map(|refusal| not_sent(&operation, refusal))
             }
         };
         match answer {
@@ -79,7 +88,9 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
             held.is_empty() || way_for(front, partition).is_some()
         } else {
             // What is in flight may be long reads, which take seconds.
-            !lane.closed && way_for(front, partition).is_some_and(|way| way.is(&lane.way))
+            !lane.closed
+                && !stall.has_scouts
+                && way_for(front, partition).is_some_and(|way| way.is(&lane.way))
         };
     if !is_ready {
         lanes.stalls.borrow_mut().insert(partition, Stall { held, ..stall });
@@ -90,9 +101,17 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
         if is_drained {
             let (generation, try_receiver) =
                 (lane.generation.wrapping_add(1), lane.try_receiver != lane.closed);
-            *lane = Lane { generation, try_receiver, timed_out_at: lane.timed_out_at, ..Lane::default() };
+            *lane = Lane {
+                generation,
+                try_receiver,
+                timed_out_at: lane.timed_out_at,
+                looked_at: now,
+                ..Lane::default()
+            };
         }
     });
+    let scouts = if hooks::provoke("front: send one scout") { 1 } else { SCOUTS };
+    let rest = held.split_off(if lane.closed { scouts.min(held.len()) } else { held.len() });
     for operation in held {
         // One that is refused at once passes that on to those behind it.
         match inherited_refusal(&operation) {
@@ -103,7 +122,27 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
             None => submit(front, operation),
         }
     }
+    if !rest.is_empty() {
+        hooks::probe("front: scouts went ahead of held work");
+        lanes.stall(partition, None);
+        lanes.stalls.borrow_mut().entry(partition).and_modify(|stall| {
+            stall.has_scouts = true;
+            stall.held.extend(rest);
+        });
+    }
     SHORTEST_PAUSE
+}
+
+/// S44: a node's client has other nodes to try, and a gateway's has none. So a gateway refuses only for an outage. It does
+/// not count the time that tries spend at owners that are merely slow, nor its own pauses.
+fn excuse_slowness(lane: &mut Lane, held: &mut Operations, now: Instant) {
+    let before = std::mem::replace(&mut lane.looked_at, now);
+    let counted = (now - before).min(LONGEST_TRY + std::mem::take(&mut lane.outage));
+    for operation in held.iter_mut().filter(|_| !hooks::sabotaged("S44")) {
+        let waited = operation.held_since.map_or(Duration::ZERO, |since| before - since) + counted;
+        let since = Instant(now.0.saturating_sub(waited.as_nanos() as u64));
+        operation.held_since = Some(since.max(operation.timing.began()));
+    }
 }
 
 /// One that is cut off from a memory node may take seconds to answer, and its heir's clients would wait too.
@@ -119,7 +158,7 @@ fn stop_waiting_for_a_former_owner(front: &Rc<Front>, partition: PartitionId, st
 }
 
 /// Why a held operation should wait no longer, if it should not.
-fn reason_to_give_up(front: &Front, operation: &Operation, now: Instant) -> Option<Bytes> {
+fn reason_to_give_up(front: &Front, operation: &Operation, now: Instant, is_timed: bool) -> Option<Bytes> {
     if gives_up_waiting(front, operation) {
         // A client that is still there follows a redirect, but several libraries report `TRYAGAIN` for a transaction.
         let follows_redirects = matches!(&operation.origin, Origin::Client(client, _) if client.port == Port::Cluster && !client.has_hung_up());
@@ -149,7 +188,7 @@ fn reason_to_give_up(front: &Front, operation: &Operation, now: Instant) -> Opti
         _ if front.backend.seat_failure(partition).is_some() => HOLD_WITHOUT_HOME,
         _ => HOLD,
     };
-    if held >= patience {
+    if is_timed && held >= patience {
         hooks::probe("front: a request was held for too long");
         front.lanes.with(partition, |lane| lane.timed_out_at = Some(now));
         if let Origin::Client(connection, _) = &operation.origin {

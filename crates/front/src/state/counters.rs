@@ -39,5 +39,8 @@ pub struct Counters {
     pub refusals: Counter,
     pub unknown_outcomes: Counter,
     pub forwarded: Counter,
+    pub channel_failures: Counter,
+    pub returned: Counter,
+    pub doubted_writes: Counter,
     pub shared_reads: Counter,
 }

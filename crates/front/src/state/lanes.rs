@@ -48,12 +48,17 @@ pub struct Lane {
     pub try_receiver: bool,
     /// When it last refused work that it had held for too long.
     pub timed_out_at: Option<Instant>,
+    /// When it was last found stalled with nothing in flight, and how much of the time since is known to be an outage.
+    pub looked_at: Instant,
+    pub outage: Duration,
 }
 
 pub struct Stall {
     pub began: Instant,
     pub held: Operations,
     pub not_before: Instant,
+    /// What is in flight went ahead, to find out whether the partition is served.
+    pub has_scouts: bool,
 }
 
 pub struct Lanes {
@@ -113,6 +118,7 @@ impl Lanes {
             began: now(),
             held: Vec::new(),
             not_before: Instant::default(),
+            has_scouts: false,
         });
         if let Some(mut operation) = operation {
             let now = now();

@@ -312,7 +312,7 @@ impl Recipe {
             "S17" | "S17.count" | "S17.listed" => Recipe::Drill(Drill::SharedNames),
             "S18" | "S18.floor" | "S18.loose" | "S18.undone" => Recipe::Drill(Drill::Repeats),
             "S20" | "S22" => Recipe::Drill(Drill::GivenUpWrites),
-            "S23" | "S24" | "S25" => Recipe::Drill(Drill::BehindAGateway),
+            "S23" | "S24" | "S25" | "S44" => Recipe::Drill(Drill::BehindAGateway),
             "S26" => Recipe::Gateways,
             "S21" | "S21.refused" => Recipe::Drill(Drill::LostAnswers),
             _ if rule.starts_with("S19") => Recipe::Drill(Drill::Pages),

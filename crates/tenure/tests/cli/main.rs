@@ -7,6 +7,7 @@ mod deployment;
 mod descriptors;
 mod dev;
 mod flags;
+mod gateways;
 mod giving_up;
 mod levels;
 mod lifts;

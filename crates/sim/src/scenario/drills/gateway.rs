@@ -1,4 +1,4 @@
-//! A drill of S23 to S25. A scripted client uses one key through a gateway.
+//! A drill of S23 to S25, and S44. A scripted client uses one key through a gateway.
 
 use std::io;
 use std::rc::Rc;
@@ -22,7 +22,7 @@ use crate::world::{Death, Process, World};
 
 const ROUNDS: i64 = 4;
 const TIME_OUT: Duration = Duration::from_millis(200);
-const PATIENCE: Duration = Duration::from_secs(8);
+const PATIENCE: Duration = Duration::from_secs(12);
 
 pub async fn keep_order(cluster: &Rc<Cluster>) -> Result<(), String> {
     let (script, world) = (Script::start(cluster).await?, &cluster.world);
@@ -45,9 +45,15 @@ pub async fn keep_order(cluster: &Rc<Cluster>) -> Result<(), String> {
         world.network.stall_connections(world, script.owner.machine, gateway.machine, TIME_OUT);
         let lose_answers = async {
             sleep(world.dice.millis(0..=100)).await;
-            match round + 1 {
-                ROUNDS => script.owner.kill(world, Death::Kill),
-                _ => world.network.reset_connections(world, script.owner.machine, 1, Duration::ZERO),
+            let is_starved = round + 1 == ROUNDS && world.dice.pick(&[false, true]);
+            if is_starved {
+                gateway.freeze(world, world.dice.millis(3000..=5000));
+            }
+            if round + 1 < ROUNDS || is_starved {
+                world.network.reset_connections(world, script.owner.machine, 1, Duration::ZERO);
+            }
+            if round + 1 == ROUNDS {
+                script.owner.kill(world, Death::Kill);
             }
         };
         let commands = ["GET key", "INCR key"].repeat(4);

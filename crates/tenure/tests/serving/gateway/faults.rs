@@ -65,6 +65,26 @@ fn a_refusal_comes_within_five_seconds_and_its_connection_is_served_after_the_ou
 }
 
 #[test]
+fn a_gateway_that_stood_still_for_longer_than_its_hold_still_takes_lost_requests_to_the_heir() {
+    let mut cluster = Cluster::start(1, 1);
+    let mut gateway = start_gateway(&mut cluster, &[]);
+    let [mut wire, mut monitor] = [(); 2].map(|()| Wire::connect(gateway.address()));
+    assert_eq!(wire.call("SET key 0"), ok());
+    cluster.fleet.freeze(NodeId::Compute(0)).unwrap();
+    wire.stream.write_all(&encode(&["GET other", "INCR key"])).unwrap();
+    eventually("both have been taken", || {
+        monitor.call("CLIENT LIST").as_text().unwrap().contains("cmd=incr")
+    });
+    gateway.freeze().unwrap();
+    cluster.fleet.kill(NodeId::Compute(0)).unwrap();
+    cluster.fleet.restart(NodeId::Compute(0)).unwrap();
+    cluster.wait_until_all_have_slots();
+    thread::sleep(Duration::from_secs(3));
+    gateway.thaw().unwrap();
+    assert_eq!([(); 2].map(|()| wire.receive().unwrap()), [Value::Null, Value::Integer(1)]);
+}
+
+#[test]
 fn a_long_pipeline_that_was_abandoned_at_once_does_not_land_behind_a_later_write() {
     let mut cluster = Cluster::start(1, 1);
     let mut gateway = start_gateway(&mut cluster, &[]);

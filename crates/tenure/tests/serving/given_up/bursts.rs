@@ -44,11 +44,13 @@ fn a_leaver_waits_for_a_sender_that_stalls_within_a_long_pipeline() {
         for (client, mut wire) in wires.into_iter().enumerate() {
             assert_eq!(wire.call("CLIENT SETINFO LIB-NAME redis-py"), ok());
             scope.spawn(move || {
-                let half = encode(&["ECHO something"; 300]);
+                let third = encode(&["ECHO something"; 200]);
                 loop {
-                    _ = wire.stream.write_all(&half);
-                    thread::sleep(Duration::from_millis(300 + 100 * client as u64));
-                    _ = wire.stream.write_all(&half);
+                    for _ in 0..2 {
+                        _ = wire.stream.write_all(&third);
+                        thread::sleep(Duration::from_millis(300 + 100 * client as u64));
+                    }
+                    _ = wire.stream.write_all(&third);
                     let answered = (0..600).map_while(|_| wire.receive().ok()).count();
                     if answered < 600 {
                         return assert_eq!(answered, 0, "a pipeline was cut");
@@ -59,6 +61,22 @@ fn a_leaver_waits_for_a_sender_that_stalls_within_a_long_pipeline() {
         cluster.fleet.terminate(leaver).unwrap();
     });
     assert!(cluster.fleet.wait_for_exit(leaver).unwrap().success());
+}
+
+#[test]
+fn a_leaver_waits_longer_for_the_end_of_a_pipeline_that_would_be_sent_again_whole() {
+    let mut cluster = Cluster::start(2, 1);
+    let [mut other, mut resender] = ["redis-rs", "redis-py"].map(|library| {
+        let mut wire = cluster.connect(1);
+        assert_eq!(wire.call(&format!("CLIENT SETINFO LIB-NAME {library}")), ok());
+        wire.stream.write_all(b"PING\r\nPI").unwrap();
+        assert_eq!(wire.receive().unwrap(), status("PONG"));
+        wire
+    });
+    cluster.fleet.terminate(NodeId::Compute(1)).unwrap();
+    assert!(other.is_closed());
+    resender.stream.write_all(b"NG\r\n").unwrap();
+    assert_eq!(resender.receive().unwrap(), status("PONG"));
 }
 
 /// go-redis sends a whole pipeline again if its first reply is `TRYAGAIN`.
