@@ -1,8 +1,10 @@
 //! The categories of commands that users' rules name.
 
+use std::sync::LazyLock;
+
 use crate::command::Action;
 use crate::lookup::subcommands;
-use crate::{Access, Command};
+use crate::{Access, Command, commands};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Categories(u32);
@@ -65,6 +67,12 @@ impl Categories {
 
     pub fn has_any(self, others: Categories) -> bool {
         self.0 & others.0 != 0
+    }
+
+    pub fn commands(self) -> impl Iterator<Item = &'static Command> {
+        static ALL: LazyLock<Vec<Categories>> =
+            LazyLock::new(|| commands().map(Command::categories).collect());
+        commands().zip(&*ALL).filter(move |(_, own)| own.has_any(self)).map(|(command, _)| command)
     }
 
     pub fn names(self) -> impl Iterator<Item = &'static str> {

@@ -157,6 +157,11 @@ impl Command {
         matches!(self.action, Action::Server(Auth | Hello | Quit | Reset))
     }
 
+    pub fn runs_in_scripts(&self) -> bool {
+        self.is_keyed()
+            || matches!(self.action, Action::Server(it) if it.is_stateless() || it == ServerCommand::Publish)
+    }
+
     /// Whether it concerns the keys of the connection's database, without naming any.
     pub fn spans_database(&self) -> bool {
         use ServerCommand::{ClusterScan, DbSize, FlushAll, Keys, RandomKey, Scan};

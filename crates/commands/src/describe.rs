@@ -51,8 +51,7 @@ fn filtered(request: &Request) -> Result<Vec<&'static Command>, String> {
         [] => commands().collect(),
         ["filterby", "module", _] => Vec::new(),
         ["filterby", "aclcat", name] => {
-            let wanted = Categories::named(name).unwrap_or(Categories::NONE);
-            commands().filter(|command| command.categories().has_any(wanted)).collect()
+            Categories::named(name).unwrap_or(Categories::NONE).commands().collect()
         }
         ["filterby", "pattern", text] => {
             let pattern = Pattern::new(text.as_bytes()).map_err(|error| error.to_string())?;

@@ -153,7 +153,20 @@ pub(crate) fn announce(call: &Call, changes: &[(usize, Left)], messenger: &dyn M
 
 /// The stored key whose events go to this channel, if it is such a one.
 pub fn key_of_events(channel: &[u8]) -> Option<Cow<'_, [u8]>> {
-    let rest = channel.strip_prefix(b"__keyspace@")?;
-    let (number, rest) = rest.split_at(rest.iter().position(|&byte| byte == b'_')?);
-    Some(Database::parse(number).ok()?.stored(rest.strip_prefix(b"__:")?))
+    after_database(channel.strip_prefix(b"__keyspace@")?).map(|(database, key)| database.stored(key))
+}
+
+fn after_database(text: &[u8]) -> Option<(Database, &[u8])> {
+    let (number, rest) = text.split_at(text.iter().position(|&byte| byte == b'_')?);
+    Some((Database::parse(number).ok()?, rest.strip_prefix(b"__:")?))
+}
+
+impl Message {
+    /// If it is a keyspace event, its key's database and name.
+    pub fn subject(&self) -> Option<(Database, &[u8])> {
+        match self.channel.strip_prefix(b"__keyevent@") {
+            Some(rest) => Some((after_database(rest)?.0, &self.payload)),
+            None => after_database(self.channel.strip_prefix(b"__keyspace@")?),
+        }
+    }
 }

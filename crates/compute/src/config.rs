@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use tenure_host::host_and_port;
 use tenure_pool::Wanted;
+use tenure_users::Acl;
 use tenure_verbs::Secrets;
 
 /// The settings of a compute process, or of one of its nodes.
@@ -23,6 +24,7 @@ pub struct Config {
     pub passwords: Secrets,
     /// The passwords that also allow `FLUSHALL` and the like. If there are none of either kind, anyone may.
     pub admin_passwords: Secrets,
+    pub acl: Acl,
     /// Divided among the threads.
     pub cache_bytes: usize,
     /// Each is a node.
@@ -55,6 +57,7 @@ impl Config {
             secrets: Secrets::none(),
             passwords: Secrets::none(),
             admin_passwords: Secrets::none(),
+            acl: Acl::default(),
             cache_bytes: 64 << 20,
             threads: 1,
             any_key_listen: None,

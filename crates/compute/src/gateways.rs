@@ -34,7 +34,9 @@ impl Gateways {
         self.connections.update(|count| count + 1);
         let admission = async {
             if !is_logged_in {
-                return Err(Failure::Refused("NOAUTH Authentication required.".into()));
+                return Err(Failure::Refused(
+                    "NOAUTH a gateway must log in, as a user that has all keys, channels and commands".into(),
+                ));
             } else if self.connections.get() > MOST_CONNECTIONS {
                 return Err(Failure::Refused("ERR max number of gateways reached".into()));
             } else if purpose == Purpose::Bulletins {

@@ -129,7 +129,11 @@ async fn open_pool(
     let (awaited, is_waiting) = (RefCell::new(None), Signal::default());
     let wait_for = |what: &str| {
         // Callers have not logged in.
-        let what = if setup.config.passwords.is_empty() { what } else { "its log says for what" };
+        let what = if setup.config.passwords.is_empty() && !setup.config.acl.has_file() {
+            what
+        } else {
+            "its log says for what"
+        };
         awaited.replace(Some(what.to_owned()));
         is_waiting.notify();
     };

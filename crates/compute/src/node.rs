@@ -59,6 +59,7 @@ pub fn start(setup: Rc<Setup>, pool: Pool) -> Result<(Rc<Node>, Rc<Front>), Addr
         credentials: Credentials::Node(config.peer_secrets().clone()),
         passwords: config.passwords.clone(),
         admin_passwords: config.admin_passwords.clone(),
+        acl: config.acl.clone(),
         balancer_notice: config.any_key_listen.as_ref().map_or(Duration::ZERO, |_| config.balancer_notice),
         slowlog_threshold: config.slowlog_threshold,
         max_clients: config.max_clients,

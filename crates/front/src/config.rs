@@ -6,6 +6,7 @@ use std::time::Duration;
 use tenure_orders::login::Login;
 use tenure_orders::{Layout, NodeId};
 use tenure_scripts::Library;
+use tenure_users::Acl;
 use tenure_verbs::{LoginDelays, Secrets};
 
 /// What a front proves itself with to owners.
@@ -25,6 +26,7 @@ pub struct Config {
     pub passwords: Secrets,
     /// The passwords that also allow `FLUSHALL` and the like. If there are none of either kind, anyone may.
     pub admin_passwords: Secrets,
+    pub acl: Acl,
     /// How long the ports stay open once a leave has begun, for a load balancer to notice.
     pub balancer_notice: Duration,
     /// Requests that take this long go in the slow log.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tenure_orders::login::Login;
+use tenure_users::Acl;
 use tenure_verbs::Secrets;
 
 pub struct Config {
@@ -17,6 +18,7 @@ pub struct Config {
     /// Those that its clients may give. With none, they need not log in.
     pub passwords: Secrets,
     pub admin_passwords: Secrets,
+    pub acl: Acl,
     /// A port for `/metrics`, `/health` and `/ready`.
     pub metrics_listen: Option<String>,
     /// How long the ports stay open once a stop has begun, for a load balancer to notice.
@@ -34,6 +36,7 @@ impl Config {
             login: Login { user: "default".into(), passwords: Secrets::none() },
             passwords: Secrets::none(),
             admin_passwords: Secrets::none(),
+            acl: Acl::default(),
             metrics_listen: None,
             balancer_notice: Duration::ZERO,
             slowlog_threshold: Duration::from_millis(10),

@@ -85,6 +85,7 @@ fn start_front(config: Config, news: &Rc<News>) -> Rc<Front> {
         credentials: Credentials::Gateway(config.login),
         passwords: config.passwords,
         admin_passwords: config.admin_passwords,
+        acl: config.acl,
         balancer_notice: config.balancer_notice,
         slowlog_threshold: config.slowlog_threshold,
         max_clients: MOST_CLIENTS,

@@ -221,6 +221,7 @@ fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
         put_piece(output, eval.call.request().frame());
         output.put_u8(eval.source.is_ok().into());
         put_piece(output, eval.source.as_ref().map_or_else(String::as_bytes, |source| source.text()));
+        put_piece(output, eval.rights.as_ref().map_or(&[], |rights| rights.as_bytes()));
     };
     match work {
         Work::Eval(eval) => {
@@ -490,7 +491,9 @@ fn take_eval(input: &mut BytesMut) -> Result<Box<Eval>, Malformed> {
     let (is_found, text) = (input.try_get_u8()? != 0, take_piece(input)?);
     let source =
         if is_found { Source::new(&text).map(Arc::new) } else { Err(String::from_utf8_lossy(&text).into()) };
-    Ok(Box::new(Eval { call, source }))
+    let rights = Some(take_piece(input)?).filter(|text| !text.is_empty());
+    let rights = rights.map(|text| String::from_utf8_lossy(&text).into());
+    Ok(Box::new(Eval { call, source, rights }))
 }
 
 pub(crate) fn put_piece(output: &mut BytesMut, piece: &[u8]) {
@@ -514,7 +517,13 @@ mod tests {
 
     fn to_owner() -> Vec<BytesMut> {
         let call = |words: &[&str]| Call::new(Request::from_arguments(words)).unwrap();
-        let eval = |source| Box::new(Eval { call: call(&["EVALSHA", "5", "1", "k"]), source });
+        let eval = |source| {
+            Box::new(Eval {
+                call: call(&["EVALSHA", "5", "1", "k"]),
+                source,
+                rights: Some("team ~k* +get".into()),
+            })
+        };
         let steps = vec![
             Step::Call(call(&["SET", "k", "v"])),
             Step::Eval(eval(Err("NOSCRIPT".into()))),

@@ -86,7 +86,7 @@ impl Functions {
                 check_key_count(&call).map(|()| self.libraries[library].source.clone())
             }
         };
-        Eval { call, source }
+        Eval { call, source, rights: None }
     }
 
     /// The library's name, and a script that lists its functions.
@@ -100,7 +100,7 @@ impl Functions {
             return Err("ERR Library names can only contain letters, numbers, or underscores(_) and must be at least one character long".into());
         }
         let call = Call::new(Request::from_arguments(&["fcall_ro", "", "0"])).expect("it is well formed");
-        Ok((name.into(), Eval { call, source: Ok(source) }))
+        Ok((name.into(), Eval { call, source: Ok(source), rights: None }))
     }
 
     pub fn has(&self, name: &[u8], text: &[u8]) -> bool {

@@ -79,7 +79,7 @@ impl Library {
 
     pub fn prepare(&self, call: Call, precompiled: &Precompiled) -> Eval {
         let source = self.source_of(&call, precompiled);
-        Eval { call, source }
+        Eval { call, source, rights: None }
     }
 
     /// For a client that sends a script's text once on a connection, and from then on only its name. It does not get over

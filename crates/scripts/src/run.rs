@@ -1,6 +1,7 @@
 //! One execution of a script, which does what the script asks for at each of its [pauses](crate::pause).
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
 use tenure_commands::{
@@ -8,6 +9,7 @@ use tenure_commands::{
     Stopped, Update,
 };
 use tenure_resp::{Protocol, Reply, Request, key_slot};
+use tenure_users::Rights;
 
 use crate::Eval;
 use crate::heap::MAX_LIVE_BYTES;
@@ -29,6 +31,9 @@ pub struct Run {
     output: BytesMut,
     has_returned: bool,
     is_out_of_memory: bool,
+    rights: Option<Arc<Rights>>,
+    /// Only its first denial is logged.
+    was_denied: bool,
     sequence: Sequence,
     /// The keyspace's number for each key of that command, as far as they have been found.
     command_keys: Vec<usize>,
@@ -50,6 +55,11 @@ impl Run {
         if self.script.is_none() && !self.has_returned {
             if keys.must_stop(reply.position()) {
                 return Err(Stopped);
+            }
+            self.rights = eval.rights.as_deref().and_then(Rights::from_text);
+            if self.rights.is_none() && eval.rights.is_some() {
+                reply.error("ERR the key's owner does not understand this user's rules");
+                return Ok(());
             }
             match Script::start(eval, seed(), reply.protocol()) {
                 Ok(script) => self.script = Some(script),
@@ -113,7 +123,17 @@ impl Run {
 
     /// Makes it the command to run, or answers it at once.
     fn take_on(&mut self, eval: &Eval, keys: &impl Keyspace, request: Request, protocol: Protocol) {
-        let checked = match Call::new(request) {
+        let call = Call::new(request).map(|call| call.in_database(eval.database()));
+        if let (Ok(call), Some(rights)) = (&call, &self.rights)
+            && let Err(denial) = rights.check(call, eval.database())
+        {
+            if !std::mem::replace(&mut self.was_denied, true) {
+                keys.messenger().inspect(|messenger| messenger.pass_back(denial.to_message()));
+            }
+            let error = format_args!("ERR ACL failure in script: {}", denial.tell(&rights.user));
+            return Reply::new(&mut self.output, protocol).error(error);
+        }
+        let checked = match call {
             Err(Rejection::WrongArity(_)) => {
                 Err("ERR Wrong number of args calling command from script".into())
             }
@@ -133,7 +153,7 @@ impl Run {
             Ok(call) if eval.access() == Access::Read && call.access() != Access::Read => {
                 Err("ERR Write commands are not allowed from read-only scripts.".into())
             }
-            Ok(call) => Ok(call.in_database(eval.database())),
+            Ok(call) => Ok(call),
         };
         self.command_keys.clear();
         match checked {

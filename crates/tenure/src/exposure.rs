@@ -2,9 +2,13 @@
 
 use std::net::ToSocketAddrs;
 
+use std::path::Path;
+use std::sync::Arc;
+
 use anyhow::{Context, Result, ensure};
 use tenure_pool::Wanted;
 use tenure_tls::{Identity, IdentityArgs};
+use tenure_users::{Acl, User, Users};
 use tenure_verbs::Secrets;
 
 #[derive(clap::Args)]
@@ -59,11 +63,64 @@ pub fn wanted_pool<'a>(listens: impl IntoIterator<Item = &'a String>, told: Want
     Ok(told)
 }
 
-pub fn require_password(listen: &str, passwords: &Secrets) -> Result<()> {
-    ensure!(
-        !passwords.is_empty() || is_loopback(listen)?,
-        "listening on {listen} lets other machines in, so clients need a password: give --password-file, or \
-         --no-password to let anyone who can reach it read and write"
-    );
-    Ok(())
+/// Also sees that no port that other machines can reach lets them in without a password, unless `may_be_open`.
+pub fn load_acl<'a>(
+    file: Option<&Path>,
+    passwords: &Secrets,
+    ports: impl IntoIterator<Item = &'a String>,
+    may_be_open: bool,
+) -> Result<Acl> {
+    let mut exposed = None;
+    for listen in ports.into_iter().filter(|_| !may_be_open) {
+        exposed = exposed.or((!is_loopback(listen)?).then(|| listen.clone()));
+    }
+    let has_passwords = !passwords.is_empty();
+    let vet = move |users: &Users| {
+        let Some(listen) = &exposed else { return Ok(()) };
+        let is_open =
+            |user: &&Arc<User>| user.needs_no_password() && !(has_passwords && user.name() == "default");
+        let remedy = match users.0.values().find(is_open) {
+            Some(user) => format!("give one to the user {:?}", user.name()),
+            None if has_passwords || users.0.contains_key("default") => return Ok(()),
+            None if users.0.is_empty() => "give --password-file".into(),
+            None => "add the line 'user default off', or give --password-file".into(),
+        };
+        Err(format!(
+            "listening on {listen} lets other machines in, so clients need a password: {remedy}, or \
+             --no-password to let anyone who can reach it read and write"
+        ))
+    };
+    let acl = match file {
+        Some(file) => Acl::from_file(file, vet),
+        None => vet(&Users::default()).map(|()| Acl::default()),
+    };
+    acl.map_err(anyhow::Error::msg)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn beyond_loopback_no_user_may_go_without_a_password() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (text, passwords, refusal) in [
+            ("user a on >a", &[][..], Some("'user default off'")),
+            ("user a on >a", &["client"], None),
+            ("user a on >a\nuser default off nopass", &[], None),
+            ("user default on nopass", &[], Some("the user \"default\"")),
+            ("user default on nopass", &["client"], None),
+            ("user a on nopass", &["client"], Some("the user \"a\"")),
+        ] {
+            std::fs::write(&file, text).unwrap();
+            let passwords = Secrets::new(passwords.iter().copied());
+            let load = |listen: &str, may_be_open| {
+                load_acl(Some(file.path()), &passwords, [&listen.into()], may_be_open).err()
+            };
+            assert!(load("127.0.0.1:1", false).is_none() && load("0.0.0.0:1", true).is_none());
+            let names_cause =
+                |error: anyhow::Error| refusal.is_some_and(|cause| error.to_string().contains(cause));
+            assert_eq!(load("0.0.0.0:1", false).map(names_cause), refusal.map(|_| true), "{text}");
+        }
+    }
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use tenure_commands::Database;
 use tenure_resp::{SLOT_COUNT, Value};
 
-use crate::connection::{Connection, Endpoint, printable};
+use crate::connection::{Connection, Denied, Endpoint, printable};
 use crate::slot_map::SlotMap;
 use crate::writing::Sender;
 
@@ -211,6 +211,7 @@ impl Cluster {
         let deadline = Instant::now() + PATIENCE;
         loop {
             match attempt(self) {
+                Err(error) if error.is::<Denied>() => return Err(error),
                 Err(_) if Instant::now() < deadline => sleep(RETRY_PAUSE),
                 result => return result.with_context(|| format!("gave up after {PATIENCE:?}")),
             }

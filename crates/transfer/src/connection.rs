@@ -42,6 +42,16 @@ impl fmt::Display for Disconnected {
     }
 }
 
+/// The cause of an error that no further try will mend.
+#[derive(Debug)]
+pub(crate) struct Denied;
+
+impl fmt::Display for Denied {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("the user lacks a right")
+    }
+}
+
 /// After an error, a connection is out of step and must be dropped.
 pub(crate) struct Connection {
     address: String,
@@ -151,7 +161,8 @@ impl Connection {
         self.queue(command);
         match self.receive()? {
             Value::Error(text) => {
-                bail!("{} answered {} with: {}", self.address, command[0], printable(&text))
+                let error = anyhow!("{} answered {} with: {}", self.address, command[0], printable(&text));
+                Err(if text.starts_with(b"NOPERM") { error.context(Denied) } else { error })
             }
             value => Ok(value),
         }

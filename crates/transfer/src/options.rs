@@ -16,6 +16,9 @@ pub(crate) struct Options {
     /// A file whose first line is the cluster's client password
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
+    /// The user whose password that is [default: default]
+    #[arg(long, value_name = "NAME", requires = "password_file")]
+    user: Option<String>,
     /// The most bytes to move in a second; a key counts as at least 1KiB
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_rate)]
     pub rate: u64,
@@ -29,7 +32,12 @@ pub(crate) struct Options {
 impl Options {
     pub fn endpoint(&self) -> Result<Endpoint> {
         let password = self.password_file.as_deref().map(read_password).transpose()?;
-        Ok(Endpoint { address: self.cluster.clone(), user: None, password, trust: self.trust.load()? })
+        Ok(Endpoint {
+            address: self.cluster.clone(),
+            user: self.user.clone(),
+            password,
+            trust: self.trust.load()?,
+        })
     }
 }
 

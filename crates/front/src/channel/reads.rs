@@ -107,7 +107,7 @@ mod tests {
     fn order(command: &str) -> Order {
         let call = Call::new(Request::from_arguments(&Vec::from_iter(command.split(' ')))).unwrap();
         let work = match command.starts_with("EVAL") {
-            true => Work::Eval(Box::new(Eval { call, source: Err(String::new()) })),
+            true => Work::Eval(Box::new(Eval { call, source: Err(String::new()), rights: None })),
             false => Work::Call(call),
         };
         Order {

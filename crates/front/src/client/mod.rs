@@ -6,6 +6,7 @@ pub mod backlog;
 mod burst;
 mod clients;
 mod connection;
+mod description;
 mod greeting;
 mod input;
 mod lateness;
@@ -21,6 +22,7 @@ mod session;
 
 pub use clients::Clients;
 pub use connection::{Connection, Port, Reading};
+pub use description::protocol_number;
 pub use greeting::Acquaintances;
 pub use lateness::BEFORE_ANY_TIME_OUT;
 pub use life::{Intake, LOOK, Life, Retirement, Timer};

@@ -1,10 +1,13 @@
 //! What a client has told its connection: who it is, its protocol, and its open transaction.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tenure_commands::{Call, Database};
 use tenure_orders::Transaction;
 use tenure_resp::Protocol;
 use tenure_scripts::Precompiled;
+use tenure_users::{Rights, User};
 
 use super::greeting::Greeting;
 use super::quirks::Quirks;
@@ -19,15 +22,16 @@ pub enum Role {
     /// Has yet to log in.
     #[default]
     Anonymous,
-    Client,
-    /// The default user of a node with no passwords, who may do what an admin may.
-    Unrestricted,
-    Admin,
+    /// Each of its commands is checked.
+    Restricted,
+    /// It may use all data, so only its server commands are.
+    Whole,
 }
 
 #[derive(Default)]
 pub struct Session {
     pub role: Role,
+    pub user: Option<Arc<User>>,
     pub protocol: Protocol,
     pub database: Database,
     pub transaction: Pending,
@@ -55,14 +59,19 @@ impl Session {
         self.name.starts_with("watch:")
     }
 
-    pub fn user(&self) -> &'static str {
-        if self.role == Role::Admin { "admin" } else { "default" }
+    pub fn user_name(&self) -> &str {
+        self.user.as_deref().map_or("default", User::name)
+    }
+
+    /// Its user's rights, if they keep it from any data.
+    pub fn restrictions(&self) -> Option<Arc<Rights>> {
+        self.user.as_ref().filter(|_| self.role == Role::Restricted).map(|user| user.rights.clone())
     }
 
     /// Whether a keyed command is taken as it is.
     #[inline]
     pub fn is_plain(&self) -> bool {
-        self.role != Role::Anonymous
+        self.role == Role::Whole
             && !self.transaction.is_open()
             && !self.has_selected()
             && self.subscribed_bytes == 0

@@ -1,62 +1,104 @@
-//! Who a connection is, and what that lets it do.
+//! Who a connection is, and what that lets it do. `tenure_users` has the rule.
 
 use std::rc::Rc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_commands::{Call, ServerCommand};
-use tenure_host::now;
+use tenure_host::{next_turn, now, sleep};
+use tenure_orders::news::{Kind, Topic};
 use tenure_resp::Request;
+use tenure_users::{Denial, Reason, User};
 use tenure_verbs::{LoginDelay, Secrets};
 
 use super::common::is;
+use super::subscribing::topics_of;
 use crate::client::{Connection, Role};
 use crate::replies;
 use crate::state::Front;
 
+const FILE_INTERVAL: Duration = Duration::from_millis(100);
+const CONNECTIONS_PER_TURN: usize = 256;
+
+/// The users that the password flags make. The first is for a node with no passwords at all.
+static ANYONE: LazyLock<Arc<User>> = LazyLock::new(|| built_in("default nopass", ""));
+static ADMIN: LazyLock<Arc<User>> = LazyLock::new(|| built_in("admin", ""));
+static CLIENT: LazyLock<Arc<User>> = LazyLock::new(|| {
+    let wholesale = "-flushall -flushdb -slowlog -client|list -client|kill";
+    built_in("default", &format!("{wholesale} -acl +acl|whoami +acl|cat +acl|genpass"))
+});
+
+fn built_in(start: &str, exceptions: &str) -> Arc<User> {
+    Arc::new(User::parse(&format!("{start} on ~* &* +@all {exceptions}")).expect("the rules are valid"))
+}
+
+/// The file's, or else the flags'.
+pub(super) fn user_named(front: &Front, name: &[u8]) -> Option<Arc<User>> {
+    let config = &front.config;
+    let of_flags = match name {
+        // If a gateway's cluster has passwords, its admins are not the gateway's.
+        b"default" if config.has_passwords() || config.logs_in() => Some(&*CLIENT),
+        b"default" => Some(&*ANYONE),
+        b"admin" if !config.admin_passwords.is_empty() => Some(&*ADMIN),
+        _ => None,
+    };
+    config.acl.users().0.get(str::from_utf8(name).ok()?).or(of_flags).cloned()
+}
+
+/// The default user, if it needs no password.
+fn open_user(front: &Front) -> Option<Arc<User>> {
+    let is_open = |user: &Arc<User>| user.needs_no_password() || Arc::ptr_eq(user, &CLIENT);
+    user_named(front, b"default").filter(|user| front.config.passwords.is_empty() && is_open(user))
+}
+
+/// Whether `AUTH` without a user has any password to match.
+pub(super) fn has_default_password(front: &Front) -> bool {
+    front.config.has_passwords() || open_user(front).is_none()
+}
+
 /// Makes the connection what a new one is.
 pub fn log_out(front: &Front, connection: &Connection) {
-    let config = &front.config;
-    let role = match (config.passwords.is_empty(), config.admin_passwords.is_empty()) {
-        (false, _) => Role::Anonymous,
-        (true, false) => Role::Client,
-        // The cluster has passwords, and its admins are not the gateway's.
-        (true, true) if config.logs_in() => Role::Client,
-        (true, true) => Role::Unrestricted,
-    };
-    set_role(front, connection, role);
+    set_user(front, connection, open_user(front));
 }
 
-fn set_role(front: &Front, connection: &Connection, role: Role) {
-    connection.set_role(role);
-    match role {
-        Role::Anonymous => front.clients.anonymous.add(connection),
-        _ => front.clients.anonymous.remove(connection),
+fn set_user(front: &Front, connection: &Connection, user: Option<Arc<User>>) {
+    let role_of = |user: &User| if user.rights.reach_all_data { Role::Whole } else { Role::Restricted };
+    connection.set_role(user.as_deref().map_or(Role::Anonymous, role_of));
+    match user {
+        None => front.clients.anonymous.add(connection),
+        Some(_) => front.clients.anonymous.remove(connection),
     }
+    connection.session.borrow_mut().user = user;
 }
 
-/// The password alone decides the role, so that a client or tool that cannot name a user can be an admin too.
+/// An admin's password needs no name, so that a client or tool that cannot give one can be an admin too.
 pub(super) fn log_in(
     front: &Front,
     connection: &Connection,
-    user: &[u8],
+    name: &[u8],
     password: &[u8],
 ) -> Result<(), Bytes> {
     let config = &front.config;
-    let is_admin =
-        !config.has_passwords() && !config.logs_in() || is_among(password, &config.admin_passwords);
-    let role = match user {
-        b"default" if !config.has_passwords() && config.logs_in() => Role::Client,
-        b"default" if !config.has_passwords() => Role::Unrestricted,
-        b"default" | b"admin" if is_admin => Role::Admin,
-        b"default" if is_among(password, &config.passwords) => Role::Client,
-        _ => {
-            front.counters.failed_logins.add();
-            login_delay(front, connection).note_failure(now());
-            return Err(front.encode_error("WRONGPASS invalid username-password pair or user is disabled."));
-        }
+    let accepts = |user: &Arc<User>| match name {
+        _ if !user.is_on => false,
+        _ if user.has_password(password) => true,
+        b"default" => !has_default_password(front) || is_among(password, &config.passwords),
+        _ => user.takes_any_password,
     };
-    set_role(front, connection, role);
+    let is_admin = is_among(password, &config.admin_passwords)
+        || !config.has_passwords() && !config.logs_in() && !config.acl.has_file() && name == b"admin";
+    let user = match name {
+        b"default" | b"admin" if is_admin => Some(ADMIN.clone()),
+        _ => user_named(front, name).filter(accepts),
+    };
+    if user.is_none() {
+        front.counters.failed_logins.add();
+        login_delay(front, connection).note_failure(now());
+        front.log_denial(connection, Denial::new(Reason::Login, b"auth"), "toplevel", name);
+        return Err(front.encode_error("WRONGPASS invalid username-password pair or user is disabled."));
+    }
+    set_user(front, connection, user);
     Ok(())
 }
 
@@ -79,31 +121,56 @@ fn login_delay<'a>(front: &'a Front, connection: &Connection) -> LoginDelay<'a> 
     front.config.login_delays.of(connection.address, front.config.login_salt)
 }
 
-/// The refusal, if the command destroys data wholesale or reaches other clients, and the connection is no admin's.
+/// The error, if the connection's user may not make the call.
 pub(super) fn refusal(front: &Front, connection: &Connection, call: &Call) -> Option<Bytes> {
-    let request = call.request();
-    let name = match call.server_command()? {
-        ServerCommand::FlushAll if is(request, 0, "flushdb") => "flushdb",
-        ServerCommand::FlushAll => "flushall",
-        ServerCommand::SlowLog => "slowlog",
-        ServerCommand::Client if is(request, 1, "list") => "client|list",
-        ServerCommand::Client if is(request, 1, "kill") => "client|kill",
-        _ => return None,
-    };
-    (!matches!(connection.session.borrow().role, Role::Admin | Role::Unrestricted)).then(|| {
-        front.encode_error(format_args!(
-            "NOPERM User default has no permissions to run the '{name}' command; \
-             log in with a password from the node's --admin-password-file"
-        ))
-    })
+    let session = connection.session.borrow();
+    // Another node proves itself by the cluster's secret.
+    let user = session.user.as_ref().filter(|_| call.server_command() != Some(ServerCommand::Peer))?;
+    let denial = user.rights.check(call, session.database).err()?;
+    let advice = "; log in with a password from the node's --admin-password-file";
+    let advice = if Arc::ptr_eq(user, &CLIENT) { advice } else { "" };
+    let error = front.encode_error(format_args!("NOPERM {}{advice}", denial.tell(user.name())));
+    let context = if session.transaction.is_open() { "multi" } else { "toplevel" };
+    front.log_denial(connection, denial, context, user.name().as_bytes());
+    front.counters.denied_commands.add();
+    Some(error)
 }
 
 pub(super) fn deny(front: &Front, connection: &Rc<Connection>, refusal: Bytes) {
-    front.counters.denied_commands.add();
     connection.session.borrow_mut().transaction.abort();
     replies::answer_now(front, connection, refusal);
 }
 
+/// A node does not check a gateway's orders against any rules, so its user must have none to break.
 pub(super) fn may_be_gateway(connection: &Connection) -> bool {
-    connection.session.borrow().role != Role::Anonymous
+    let session = connection.session.borrow();
+    session.user.as_ref().is_some_and(|user| user.rights.suffice_for_gateway())
+}
+
+/// Gives connections their users' new rights. One ends if its user has gone or is off, or has lost one of its channels.
+pub async fn follow_users(front: Rc<Front>) {
+    let mut known = front.config.acl.users();
+    loop {
+        sleep(FILE_INTERVAL).await;
+        let users = front.config.acl.users();
+        if Arc::ptr_eq(&std::mem::replace(&mut known, users.clone()), &users) {
+            continue;
+        }
+        for connections in front.clients.all().chunks(CONNECTIONS_PER_TURN) {
+            for connection in connections {
+                let Some(before) = connection.session.borrow().user.clone() else { continue };
+                let may_stay = |user: &User| {
+                    let may_hear = |it: &Topic| user.rights.have_channel(&it.name, it.kind == Kind::Pattern);
+                    user.is_on && topics_of(&front, connection).iter().all(may_hear)
+                };
+                match users.0.get(before.name()) {
+                    _ if Arc::ptr_eq(&before, &ADMIN) => {}
+                    None if Arc::ptr_eq(&before, &CLIENT) || Arc::ptr_eq(&before, &ANYONE) => {}
+                    Some(user) if may_stay(user) => set_user(&front, connection, Some(user.clone())),
+                    _ => front.clients.end(connection),
+                }
+            }
+            next_turn().await;
+        }
+    }
 }

@@ -11,7 +11,7 @@ use tenure_orders::Work;
 use tenure_orders::news::{Kind, Topic};
 
 use super::common::{cross_slot, encode};
-use super::{keyed, subscribing};
+use super::{access, keyed, subscribing};
 use crate::client::{Connection, Life, Port};
 use crate::latency::Timing;
 use crate::news::{self, Confirmations};
@@ -96,7 +96,9 @@ async fn keep_trying(
         }
         loop {
             timeout(time_left().min(LOOK), waiter.woken.until(|| waiter.owed.get() > 0)).await;
-            if let Some(farewell) = farewell(front, connection, slot) {
+            if let Some(farewell) =
+                farewell(front, connection, slot).or_else(|| access::refusal(front, connection, &call))
+            {
                 return (farewell, owed);
             } else if time_left().is_zero() {
                 return (reply, owed);

@@ -9,7 +9,8 @@ use tenure_commands::{Call, Rejection};
 use tenure_host::{Instant, next_turn, now};
 use tenure_resp::parse_integer;
 
-use super::common::{OK, Replied, SYNTAX_ERROR, encode, protocol_number, subcommand};
+use super::access::user_named;
+use super::common::{OK, Replied, SYNTAX_ERROR, encode, subcommand};
 use crate::client::Connection;
 use crate::state::Front;
 
@@ -55,7 +56,9 @@ impl Filter {
                     self.wants_other_type = true;
                 }
                 (b"type", _) => return Err(front.encode_error("ERR Unknown client type")),
-                (b"user", _) if matches!(*value, b"default" | b"admin") => self.user = text(value),
+                (b"user", _) if *value == b"admin" || user_named(front, value).is_some() => {
+                    self.user = text(value)
+                }
                 (b"user", _) => return Err(front.encode_error("ERR No such user")),
                 (b"addr", _) => self.address = text(value),
                 (b"laddr", _) => self.local_address = text(value),
@@ -86,14 +89,14 @@ impl Filter {
         !self.wants_other_type
             && self.ids.as_ref().is_none_or(|ids| ids.contains(&connection.id))
             && self.skipped_id != Some(connection.id)
-            && is(&self.user, &session.user())
+            && is(&self.user, &session.user_name())
             && is(&self.address, &connection.ends.remote)
             && is(&self.local_address, &connection.ends.local)
             && is(&self.name, &session.name)
             && is(&self.library, &session.library)
             && is(&self.library_version, &session.library_version)
             && now - connection.opened >= self.least_age
-            && idleness(connection, now) >= self.least_idleness
+            && connection.idleness(now) >= self.least_idleness
     }
 }
 
@@ -102,14 +105,10 @@ fn text(word: &[u8]) -> Option<String> {
     Some(String::from_utf8_lossy(&word[..word.len().min(1024)]).into_owned())
 }
 
-fn idleness(connection: &Connection, now: Instant) -> Duration {
-    now - connection.latest.get().began().max(connection.opened)
-}
-
 pub async fn list(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
     let filter = Filter::default().parse(front, connection, &subcommand(call.request()).1)?;
     let now = now();
-    let text = String::from_iter(filter.select(front).iter().map(|each| describe(each, now)));
+    let text = String::from_iter(filter.select(front).iter().map(|each| each.describe(now)));
     Ok(encode(front, connection, |reply| reply.verbatim(&text)))
 }
 
@@ -132,32 +131,4 @@ pub async fn kill(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
         (1, _) => Ok(OK),
         (_, count) => Ok(encode(front, connection, |reply| reply.integer(count as i64))),
     }
-}
-
-pub fn describe(connection: &Connection, now: Instant) -> String {
-    let (session, latest) = (connection.session.borrow(), connection.latest.get());
-    let (input_bytes, output_bytes) = connection.input_and_output_bytes();
-    let flags = [
-        (session.transaction.is_open(), "x"),
-        (session.waiting_bytes > 0, "b"),
-        (session.subscribed_bytes > 0, "P"),
-    ];
-    format!(
-        "id={} addr={} laddr={} name={} age={} idle={} flags={} db={} qbuf={input_bytes} omem={output_bytes} \
-         tot-mem={} cmd={} user={} resp={} lib-name={} lib-ver={}\n",
-        connection.id,
-        connection.ends.remote,
-        connection.ends.local,
-        session.name,
-        (now - connection.opened).as_secs(),
-        idleness(connection, now).as_secs(),
-        flags.iter().find(|(is_set, _)| *is_set).map_or("N", |(_, flag)| flag),
-        session.database.number(),
-        connection.bytes(),
-        if latest.began() == Instant::default() { "NULL" } else { latest.command().name },
-        session.user(),
-        protocol_number(session.protocol),
-        session.library,
-        session.library_version,
-    )
 }

@@ -6,12 +6,12 @@
 use std::rc::Rc;
 use std::sync::LazyLock;
 
-use tenure_commands::{Call, Database};
+use tenure_commands::Call;
 use tenure_resp::{SLOT_COUNT, key_slot};
 
 use super::common::{Replied, SYNTAX_ERROR};
 use super::pages;
-use super::pages::{Position, Query};
+use super::pages::{Position, Query, View};
 use crate::client::Connection;
 use crate::state::Front;
 
@@ -89,7 +89,7 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
     }
     let [first, last] = [slots.start(), slots.end()].map(|&slot| front.layout.partition_of(slot));
     let from = Position { partition: front.layout.partition_of(slot), hash };
-    let (mut keys, next) = query.walk(front, Database::MAIN, first..=last, from).await?;
+    let (mut keys, next) = query.walk(front, &View::of(connection), first..=last, from).await?;
     keys.retain(|key| slots.contains(&key_slot(key)));
     let cursor_at = |Position { partition, hash }| Cursor {
         slot: pages::first_slot(front, partition).max(*slots.start()),

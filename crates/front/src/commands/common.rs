@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tenure_commands::Rejection;
-use tenure_resp::{Protocol, Reply, Request};
+use tenure_resp::{Reply, Request};
 
 use crate::client::{Connection, Port};
 use crate::replies;
@@ -54,8 +54,4 @@ pub fn subcommand(request: &Request) -> (Vec<u8>, Vec<&[u8]>) {
 
 pub fn unknown_subcommand(front: &Front, request: &Request) -> Bytes {
     front.encode_error(Rejection::unknown_subcommand(request))
-}
-
-pub fn protocol_number(protocol: Protocol) -> i64 {
-    if protocol == Protocol::Resp2 { 2 } else { 3 }
 }

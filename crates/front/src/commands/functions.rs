@@ -55,8 +55,8 @@ pub fn call(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
     };
     match catalog_for(front, connection, &call) {
         Some(Ok(catalog)) => {
-            let (eval, slot) =
-                (catalog.functions.prepare(call), slot.unwrap_or_else(|| scripts::any_slot(front)));
+            let eval = catalog.functions.prepare(call).under(connection.session.borrow().restrictions());
+            let slot = slot.unwrap_or_else(|| scripts::any_slot(front));
             keyed::admit(front, connection, slot, eval.bytes(), Work::Eval(Box::new(eval)));
         }
         Some(Err(error)) => replies::answer_now(front, connection, error),

@@ -13,7 +13,7 @@ use tenure_resp::key_slot;
 
 use super::common::{OK, Replied, SYNTAX_ERROR, encode, is};
 use super::keyed::in_order;
-use super::pages::{Position, Query, first_slot, read_page};
+use super::pages::{Position, Query, View, first_slot, read_page};
 use super::{databases, pages, spanning};
 use crate::client::{Connection, EVERY_SLOT, Port, Quirk};
 use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask};
@@ -128,8 +128,9 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
         return Ok(pages::reply(front, connection, None, &[]));
     }
     let database = connection.session.borrow().database;
-    let (keys, next) =
-        query.walk(front, database, pages::partitions_of(front, database, from.partition), from).await?;
+    let (keys, next) = query
+        .walk(front, &View::of(connection), pages::partitions_of(front, database, from.partition), from)
+        .await?;
     if !keys.is_empty() {
         front.sweepers.note_page(connection);
     }

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tenure_commands::{Call, Database, Pattern};
+use tenure_commands::{Call, Pattern};
 use tenure_host::{now, random_below};
 use tenure_orders::PartitionId;
 
 use super::common::{Replied, encode};
 use super::keyspace::another_lists;
-use super::pages::{Position, name_in, partitions_of, read_page};
+use super::pages::{Position, View, partitions_of, read_page};
 use crate::client::Connection;
 use crate::state::Front;
 
@@ -35,12 +35,12 @@ pub async fn keys(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
             Ok(Some((page.keys, page.next_hash)))
         }))
     };
-    let database = connection.session.borrow().database;
+    let view = &View::of(connection);
     let mut pages =
-        stream::iter(partitions_of(front, database, 0)).flat_map_unordered(PARTITIONS_AT_ONCE, pages_of);
+        stream::iter(partitions_of(front, view.database, 0)).flat_map_unordered(PARTITIONS_AT_ONCE, pages_of);
     let (began, mut keys, mut bytes) = (now(), Vec::new(), 0);
     while let Some(page) = pages.try_next().await? {
-        for key in page.iter().filter_map(|key| name_in(database, key)).filter(|key| pattern.matches(key)) {
+        for key in page.iter().filter_map(|key| view.name_of(key)).filter(|key| pattern.matches(key)) {
             bytes += size_of::<Box<[u8]>>() + key.len();
             // A copy, or it would keep its whole page.
             keys.push(Box::<[u8]>::from(&key[..]));
@@ -64,11 +64,11 @@ pub async fn keys(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
 /// `RANDOMKEY`, from the whole cluster. It goes round the partitions from a random one.
 pub async fn random_key(front: &Rc<Front>, connection: &Connection, _: &Call) -> Replied {
     let first = random_below(front.layout.partitions.into()) as PartitionId;
-    let database = connection.session.borrow().database;
-    let partitions = partitions_of(front, database, first)
-        .chain(partitions_of(front, database, 0).take_while(|&it| it < first));
+    let view = &View::of(connection);
+    let partitions = partitions_of(front, view.database, first)
+        .chain(partitions_of(front, view.database, 0).take_while(|&it| it < first));
     let mut tries = stream::iter(partitions)
-        .map(|partition| some_keys(front, database, partition))
+        .map(|partition| some_keys(front, view, partition))
         .buffered(PARTITIONS_AT_ONCE);
     while let Some(keys) = tries.try_next().await? {
         if !keys.is_empty() {
@@ -82,20 +82,16 @@ pub async fn random_key(front: &Rc<Front>, connection: &Connection, _: &Call) ->
 }
 
 /// None only if the partition has none.
-async fn some_keys(
-    front: &Rc<Front>,
-    database: Database,
-    partition: PartitionId,
-) -> Result<Vec<Bytes>, Bytes> {
+async fn some_keys(front: &Rc<Front>, view: &View, partition: PartitionId) -> Result<Vec<Bytes>, Bytes> {
     for start in [random_below(1 << u32::BITS) as u32, 0] {
-        let mut next_hash = Some(start);
+        let (mut next_hash, mut count) = (Some(start), CANDIDATES);
         while let Some(hash) = next_hash {
-            let page = read_page(front, Position { partition, hash }, CANDIDATES, None).await?;
-            let keys = Vec::from_iter(page.keys.iter().filter_map(|key| name_in(database, key)));
+            let page = read_page(front, Position { partition, hash }, count, None).await?;
+            let keys = Vec::from_iter(page.keys.iter().filter_map(|key| view.name_of(key)));
             if !keys.is_empty() {
                 return Ok(keys);
             }
-            next_hash = page.next_hash;
+            (next_hash, count) = (page.next_hash, PAGE_KEYS);
         }
     }
     Ok(Vec::new())

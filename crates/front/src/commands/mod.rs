@@ -24,6 +24,6 @@ mod subscribing;
 mod transaction;
 mod watch;
 
-pub use access::log_out;
+pub use access::{follow_users, log_out};
 pub use cluster::{announcement, is_in_map};
 pub use dispatch::{dispatch, reject_malformed, run_parked};

@@ -2,11 +2,13 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tenure_commands::{Database, Pattern, quote, type_named};
 use tenure_orders::PartitionId;
 use tenure_resp::{Request, SLOT_COUNT, Value, parse_integer};
+use tenure_users::Rights;
 
 use super::common::{NOT_AN_INTEGER, SYNTAX_ERROR, encode};
 use super::keyed;
@@ -44,10 +46,24 @@ pub fn partitions_of(front: &Front, database: Database, first: PartitionId) -> R
     }
 }
 
-/// Its name there, if the stored key is the database's.
-pub fn name_in(database: Database, stored: &Bytes) -> Option<Bytes> {
-    let (own, name) = Database::of(stored);
-    (own == database).then(|| stored.slice_ref(name))
+/// The keys that a connection's listings show.
+pub struct View {
+    pub database: Database,
+    restrictions: Option<Arc<Rights>>,
+}
+
+impl View {
+    pub fn of(connection: &Connection) -> View {
+        let session = connection.session.borrow();
+        View { database: session.database, restrictions: session.restrictions() }
+    }
+
+    /// Its name for the client, if the stored key is shown.
+    pub fn name_of(&self, stored: &Bytes) -> Option<Bytes> {
+        let (database, name) = Database::of(stored);
+        let is_allowed = || self.restrictions.as_ref().is_none_or(|rights| rights.show_key(database, name));
+        (database == self.database && is_allowed()).then(|| stored.slice_ref(name))
+    }
 }
 
 pub fn first_slot(front: &Front, partition: PartitionId) -> u16 {
@@ -105,7 +121,7 @@ impl<'a> Query<'a> {
     pub async fn walk(
         &self,
         front: &Rc<Front>,
-        database: Database,
+        view: &View,
         partitions: impl Iterator<Item = PartitionId>,
         from: Position,
     ) -> Result<(Vec<Bytes>, Option<Position>), Bytes> {
@@ -119,7 +135,7 @@ impl<'a> Query<'a> {
             }
             let page = read_page(front, start, self.count - keys.len() as u32, self.kind).await?;
             bytes += page.keys.iter().map(Bytes::len).sum::<usize>();
-            keys.extend(page.keys.iter().filter_map(|key| name_in(database, key)));
+            keys.extend(page.keys.iter().filter_map(|key| view.name_of(key)));
             if let Some(hash) = page.next_hash {
                 next = Some(Position { partition, hash });
                 break;

@@ -20,7 +20,8 @@ pub fn eval(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
     };
     let prepare =
         if connection.has(Quirk::SendsScriptsOnce) { Library::prepare_sent_once } else { Library::prepare };
-    let eval = prepare(&front.config.scripts, call, &Precompiled::default());
+    let eval = prepare(&front.config.scripts, call, &Precompiled::default())
+        .under(connection.session.borrow().restrictions());
     note_compiling();
     keyed::admit(front, connection, slot, eval.bytes(), Work::Eval(Box::new(eval)));
 }

@@ -4,18 +4,17 @@ use bytes::Bytes;
 use tenure_host::now;
 use tenure_resp::{Protocol, Request, parse_integer};
 
-use super::access::{log_in, log_out};
-use super::clients::describe;
-use super::common::{OK, SYNTAX_ERROR, encode, protocol_number, subcommand, unknown_subcommand};
+use super::access::{has_default_password, log_in, log_out};
+use super::common::{OK, SYNTAX_ERROR, encode, subcommand, unknown_subcommand};
 use super::server::COMPATIBLE_VERSION;
-use crate::client::{Connection, Port, Quirk, Role, Session};
+use crate::client::{Connection, Port, Quirk, Role, Session, protocol_number};
 use crate::state::Front;
 
 const MAX_LABEL_BYTES: usize = 256;
 
 pub fn auth(front: &Front, connection: &Connection, request: &Request) -> Bytes {
     let outcome = match request.arguments_from(1).collect::<Vec<_>>()[..] {
-        [_] if !front.config.has_passwords() => Err(front.encode_error(
+        [_] if !has_default_password(front) => Err(front.encode_error(
             "ERR AUTH <password> called without any password configured for the default user. \
              Are you sure your configuration is correct?",
         )),
@@ -99,7 +98,7 @@ pub fn client(front: &Front, connection: &Connection, request: &Request) -> Byte
     let (name, arguments) = subcommand(request);
     match (&name[..], &arguments[..]) {
         (b"id", []) => encode(front, connection, |reply| reply.integer(connection.id as i64)),
-        (b"info", []) => encode(front, connection, |reply| reply.verbatim(&describe(connection, now()))),
+        (b"info", []) => encode(front, connection, |reply| reply.verbatim(&connection.describe(now()))),
         (b"getname", []) => encode(front, connection, |reply| {
             reply.bulk_or_null(
                 Some(connection.session.borrow().name.as_bytes()).filter(|name| !name.is_empty()),

@@ -125,7 +125,7 @@ pub fn remove_all(front: &Rc<Front>, connection: &Connection) {
     }
 }
 
-fn topics_of(front: &Front, connection: &Connection) -> Vec<Topic> {
+pub fn topics_of(front: &Front, connection: &Connection) -> Vec<Topic> {
     front
         .subscriptions
         .by_connection

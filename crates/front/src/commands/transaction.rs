@@ -10,7 +10,7 @@ use tenure_resp::{Reply, Request};
 use tenure_scripts::Library;
 
 use super::common::{OK, cross_slot, encode, reject};
-use super::{functions, keyed, scripts, server, watch};
+use super::{access, functions, keyed, scripts, server, watch};
 use crate::client::{Connection, Pending, Quirk};
 use crate::replies;
 use crate::state::Front;
@@ -86,12 +86,19 @@ pub fn exec(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) {
     if !connection.session.borrow().transaction.is_open() {
         return reject(front, connection, "ERR EXEC without MULTI");
     }
-    if connection.session.borrow().transaction.queued.iter().flatten().any(functions::is_call) {
+    let session = connection.session.borrow();
+    let mut queued = session.transaction.queued.iter().flatten();
+    let has_function = queued.clone().any(functions::is_call);
+    // The user's rights may have changed since the commands were queued.
+    let mut refusal = queued.find_map(|call| access::refusal(front, connection, call));
+    drop(session);
+    if has_function && refusal.is_none() {
         let Some(catalog) = functions::catalog_for(front, connection, call) else { return };
-        if let Err(error) = catalog {
-            begin_or_drop(front, connection, ServerCommand::Discard);
-            return replies::answer_now(front, connection, error);
-        }
+        refusal = catalog.err();
+    }
+    if let Some(error) = refusal {
+        begin_or_drop(front, connection, ServerCommand::Discard);
+        return replies::answer_now(front, connection, error);
     }
     let mut pending = std::mem::take(&mut connection.session.borrow_mut().transaction);
     let watch_has_failed = connection.refusals.borrow_mut().take_failed_watch() || pending.is_watch_broken;
@@ -179,10 +186,11 @@ fn step_of(
         None => return Ok(Step::Call(call)),
         Some(ServerCommand::Time) => return Ok(Step::Time),
         Some(ServerCommand::Eval) => {
-            let eval = Box::new(match functions::is_call(&call) {
+            let eval = match functions::is_call(&call) {
                 true => front.catalog.latest.borrow().functions.prepare(call),
                 false => scripts.prepare(call, &pending.precompiled),
-            });
+            };
+            let eval = Box::new(eval.under(connection.session.borrow().restrictions()));
             return pending.grow(eval.bytes() - request_bytes).map(|()| Step::Eval(eval));
         }
         Some(ServerCommand::Script) => scripts.answer(call.request(), &pending.precompiled, reply),

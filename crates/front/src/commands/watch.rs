@@ -41,6 +41,9 @@ pub fn breach(session: &Session, pending: &Pending) -> Option<&'static str> {
 
 /// The error for a client that may not watch.
 pub fn prohibition(front: &Front, connection: &Connection) -> Option<Bytes> {
+    if connection.session.borrow().user.as_ref().is_some_and(|user| user.watches_unguarded) {
+        return None;
+    }
     let (who, otherwise) = front.acquaintances.loser_of_watches(connection)?;
     Some(front.encode_error(format_args!("ERR {who} {DANGER}; {REMEDY}{otherwise}")))
 }

@@ -77,6 +77,7 @@ fn deliver(front: &Front, message: &Message) {
     let patterns = audiences
         .range(Topic { kind: Kind::Pattern, name: Bytes::new() }..)
         .take_while(|_| !message.is_sharded);
+    let subject = message.subject();
     let by_name = audiences.get_key_value(&Topic { kind: Kind::of(message), name: channel.clone() });
     for (topic, audience) in by_name.into_iter().chain(patterns) {
         let words: &[&[u8]] = match &audience.pattern {
@@ -88,6 +89,11 @@ fn deliver(front: &Front, message: &Message) {
         for connection in
             audience.subscriptions.values().map(|it| &it.connection).filter(|it| !it.is_ending())
         {
+            if let Some((database, key)) = subject
+                && connection.session.borrow().restrictions().is_some_and(|it| !it.show_key(database, key))
+            {
+                continue;
+            }
             if connection.output.borrow().reply_bytes() > MOST_UNREAD_BYTES {
                 tracing::warn!(client = %connection.address, "closing a connection: it does not read its messages");
                 front.counters.shed_connections.add();

@@ -12,6 +12,7 @@ use tenure_commands::Message;
 use tenure_host::spawn;
 use tenure_orders::{OPERATION_BYTES, Work};
 use tenure_resp::{Protocol, key_slot};
+use tenure_users::Denial;
 
 use crate::client::{Connection, Ticket};
 use crate::replies;
@@ -76,7 +77,15 @@ pub(super) async fn publish_for_committed(front: Rc<Front>) {
     }
 }
 
-async fn finish(front: Rc<Front>, Committed { connection, ticket, reply, messages }: Committed) {
+async fn finish(front: Rc<Front>, Committed { connection, ticket, reply, mut messages }: Committed) {
+    messages.retain(|outgoing| {
+        let Some(denial) = Denial::in_message(&outgoing.message).filter(|_| !outgoing.is_queued) else {
+            return true;
+        };
+        front.log_denial(&connection, denial, "lua", connection.session.borrow().user_name().as_bytes());
+        front.counters.denied_commands.add();
+        false
+    });
     let bytes = reply.len() + messages.iter().map(|it| it.message.bytes()).sum::<usize>();
     let _charge = front.clients.flight.requests.take(bytes);
     await_turn(&connection, ticket).await;

@@ -33,7 +33,10 @@ pub fn start(front: &Rc<Front>) {
     spawn(writing::write_replies(front.clone()));
     spawn(pacing::find_slow_clients(front.clone()));
     spawn(waking::judge_pauses(front.clone()));
-    if !front.config.passwords.is_empty() {
+    if front.config.acl.has_file() {
+        spawn(crate::commands::follow_users(front.clone()));
+    }
+    if !front.config.passwords.is_empty() || front.config.acl.has_file() {
         spawn(anonymous::close_overdue(front.clone()));
     }
 }

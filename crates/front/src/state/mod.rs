@@ -24,6 +24,7 @@ use bytes::Bytes;
 use tenure_host::{Instant, Signal, now};
 use tenure_orders::{Layout, Order, Routes, Scratch, Work};
 use tenure_resp::{Protocol, Reply};
+use tenure_users::Denial;
 
 use self::catalog::CatalogCopy;
 use self::channels::Channels;
@@ -183,6 +184,17 @@ impl Front {
     #[inline]
     pub(crate) fn encode(&self, protocol: Protocol, write: impl FnOnce(&mut Reply<'_>)) -> Bytes {
         self.scratch.encode(protocol, write)
+    }
+
+    pub(crate) fn log_denial(
+        &self,
+        connection: &Connection,
+        denial: Denial,
+        context: &'static str,
+        user: &[u8],
+    ) {
+        let client = connection.describe(tenure_host::now());
+        self.config.acl.denials().note(denial, context, user, client, tenure_host::wall_ms());
     }
 
     pub(crate) fn encode_error(&self, message: impl std::fmt::Display) -> Bytes {

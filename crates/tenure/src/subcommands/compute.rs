@@ -43,6 +43,9 @@ pub struct Args {
     /// As --password-file, for those who may also use FLUSHALL, FLUSHDB, SLOWLOG, CLIENT LIST and CLIENT KILL
     #[arg(long, value_name = "FILE")]
     admin_password_file: Option<PathBuf>,
+    /// A file of users and their rights, in Valkey's ACL syntax. Changes apply within two seconds
+    #[arg(long, value_name = "FILE")]
+    acl_file: Option<PathBuf>,
     /// Allow listening beyond loopback without --password-file
     #[arg(long)]
     no_password: bool,
@@ -120,9 +123,8 @@ fn configure(args: &Args) -> Result<Config> {
     args.client_ports()
         .chain(&args.metrics_listen)
         .try_for_each(|listen| exposure::require_secret(listen, &secrets))?;
-    if !args.no_password {
-        args.client_ports().try_for_each(|listen| exposure::require_password(listen, &passwords))?;
-    }
+    let acl =
+        exposure::load_acl(args.acl_file.as_deref(), &passwords, args.client_ports(), args.no_password)?;
     let advertise_is_indirect = args.advertise.as_ref().is_some_and(|advertise| *advertise != args.listen);
     let advertise =
         args.advertise.clone().map_or_else(|| reachable_address(&args.listen, &args.pool.addresses()), Ok)?;
@@ -139,6 +141,7 @@ fn configure(args: &Args) -> Result<Config> {
         wanted_pool: exposure::wanted_pool(args.client_ports(), args.pool.wanted())?,
         secrets,
         passwords,
+        acl,
         admin_passwords: flags::load_secrets(args.admin_password_file.as_deref())?,
         slowlog_threshold: args.slowlog_threshold,
         cache_bytes: args.cache as usize,

@@ -31,6 +31,12 @@ pub struct Args {
     /// As --password-file, for those who may also use FLUSHALL, FLUSHDB, SLOWLOG, CLIENT LIST and CLIENT KILL
     #[arg(long, value_name = "FILE")]
     admin_password_file: Option<PathBuf>,
+    /// A file of users and their rights, in Valkey's ACL syntax. Changes apply within two seconds
+    #[arg(long, value_name = "FILE")]
+    acl_file: Option<PathBuf>,
+    /// The user that the gateway is to the cluster. It needs all keys, channels and commands
+    #[arg(long, value_name = "NAME", default_value = "default")]
+    cluster_user: String,
     /// A file with the password that the gateway gives to the cluster [default: --password-file]
     #[arg(long, value_name = "FILE")]
     cluster_password_file: Option<PathBuf>,
@@ -94,10 +100,10 @@ fn configure(args: &Args) -> Result<Config> {
         None => config.passwords.clone(),
         file => flags::load_secrets(file)?,
     };
+    config.login.user.clone_from(&args.cluster_user);
+    config.acl =
+        exposure::load_acl(args.acl_file.as_deref(), &config.passwords, &args.listen, args.no_password)?;
     for listen in &args.listen {
-        if !args.no_password {
-            exposure::require_password(listen, &config.passwords)?;
-        }
         if !exposure::is_loopback(listen)? {
             config.balancer_notice = BALANCER_NOTICE;
         }

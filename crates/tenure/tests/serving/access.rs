@@ -37,7 +37,11 @@ fn assert_is_only_a_client(wire: &mut Wire) {
     for command in ADMINISTRATION {
         assert_eq!(error_code(&wire.call(command)), Some("NOPERM"), "{command}");
         let queued = wire.pipeline(&["MULTI", command, "EXEC"]).unwrap();
-        assert_eq!(error_code(&queued[2]), Some("EXECABORT"), "{command}");
+        assert_eq!(
+            [1, 2].map(|at| error_code(&queued[at])),
+            [Some("NOPERM"), Some("EXECABORT")],
+            "{command}"
+        );
     }
     assert_eq!(wire.call("GET k"), bulk("v"));
 }
@@ -59,7 +63,7 @@ fn only_the_admin_password_allows_administration() {
             .for_each(|command| assert_eq!(error_code(&wire.call(command)), None, "{command}"));
         assert_ne!(wire.call("GET k"), bulk("v"));
     }
-    assert_eq!(wire.counter("denied_commands"), 3 * ADMINISTRATION.len() as u64);
+    assert_eq!(wire.counter("denied_commands"), 6 * ADMINISTRATION.len() as u64);
     wire.call("RESET");
     assert_eq!(error_code(&wire.call("FLUSHALL")), Some("NOAUTH"));
 }

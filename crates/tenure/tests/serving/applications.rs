@@ -5,6 +5,7 @@ mod databases;
 mod dialogues;
 mod functions;
 mod publishing;
+mod users;
 mod waiting;
 
 use std::io::Write;
