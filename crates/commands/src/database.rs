@@ -14,7 +14,7 @@ use crate::key_positions::Keys;
 const START: &[u8] = b"\xffdb{";
 const END: &[u8] = b"}\xff";
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Database(u8);
 
 impl Database {

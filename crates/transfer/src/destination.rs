@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use indicatif::HumanCount;
+use tenure_commands::Database;
 use tenure_resp::Value;
 
 use crate::cluster::Cluster;
@@ -131,7 +132,10 @@ impl Loader {
     }
 
     pub fn name(&self, Omission { key, reason }: &Omission) -> Result<()> {
-        self.name_keys(&format!("\"{}\"", key.escape_ascii()), reason)
+        let (database, name) = Database::of(key);
+        let place =
+            if database == Database::MAIN { String::new() } else { format!(" in db{}", database.number()) };
+        self.name_keys(&format!("\"{}\"{place}", name.escape_ascii()), reason)
     }
 
     /// Names what is left out on standard output, a line each.

@@ -14,11 +14,12 @@ use anyhow::Result;
 use bytes::Bytes;
 use indicatif::HumanCount;
 use signal_hook::consts::SIGUSR1;
+use tenure_commands::Database;
 
 use crate::changes::Changes;
 use crate::copier::{Copier, Remarks};
 use crate::destination::{Loader, delete};
-use crate::listing::{Job, jobs_of};
+use crate::listing::{Job, Place, jobs_of};
 use crate::source::Source;
 use crate::workers::run_jobs_on;
 
@@ -51,15 +52,17 @@ pub(crate) struct Follower<'a> {
     unfinished: AtomicUsize,
     /// The keys that could not be taken when they were last read.
     left_out: Mutex<HashSet<Bytes>>,
-    /// With their nodes. The source reports no change to a consumer group, so a cut-over copies them all again.
-    streams: Mutex<HashSet<(usize, Bytes)>>,
+    /// With their places. The source reports no change to a consumer group, so a cut-over copies them all again.
+    streams: Mutex<HashSet<(Place, Bytes)>>,
+    /// Those of numbered databases that the cluster may have. Deleting every changed name there would swamp their slots.
+    numbered: Mutex<HashSet<Bytes>>,
 }
 
 impl Follower<'_> {
     pub fn subscribe<'a>(copier: &Copier, loader: &'a Loader, cut_over: CutOver) -> Result<Follower<'a>> {
         let changes = Changes::subscribe(&Vec::from_iter(copier.nodes.iter().map(|node| &node.endpoint)))?;
-        let (unfinished, left_out, streams) = Default::default();
-        Ok(Follower { loader, changes, cut_over, unfinished, left_out, streams })
+        let (unfinished, left_out, streams, numbered) = Default::default();
+        Ok(Follower { loader, changes, cut_over, unfinished, left_out, streams, numbered })
     }
 
     /// Returns when the cluster has all that the source has, but for the keys that the loader counts as left out.
@@ -103,7 +106,12 @@ impl Follower<'_> {
             let started = Instant::now();
             let (keys, heard_until) = self.changes.take()?;
             let may_end = heard_until >= still_since + STILLNESS;
-            self.copy_all(keys, &mut copiers)?;
+            // A report names no database, so the key is looked for in each that has had any by now.
+            copier.databases()?;
+            let keys = keys.iter().flat_map(|(node, key)| {
+                copier.places.iter().filter(|place| place.node == *node).map(|&place| (place, key.clone()))
+            });
+            self.copy_all(keys.collect(), &mut copiers)?;
             copier.confirm()?;
             *lock(whole_at) = heard_until;
 
@@ -131,7 +139,7 @@ impl Follower<'_> {
         }
     }
 
-    fn copy_all(&self, keys: Vec<(usize, Bytes)>, copiers: &mut [Copier]) -> Result<()> {
+    fn copy_all(&self, keys: Vec<(Place, Bytes)>, copiers: &mut [Copier]) -> Result<()> {
         self.unfinished.store(keys.len(), Relaxed);
         let jobs = jobs_of(keys);
         let busy = jobs.len().min(copiers.len());
@@ -146,12 +154,18 @@ impl Follower<'_> {
     fn copy(&self, copier: &mut Copier, job: &Job) -> Result<()> {
         self.changes.confirm()?;
         let Remarks { omissions, mut gone, streams } = copier.copy(job, self.loader)?;
-        lock(&self.streams).extend(streams.into_iter().map(|key| (job.node, key)));
+        lock(&self.streams).extend(streams.into_iter().map(|key| (job.place, key)));
         gone.extend(omissions.iter().map(|omission| omission.key.clone()));
+        let stored = job.keys.iter().map(|key| job.place.stored(key));
+        if job.place.database != Database::MAIN {
+            let (absent, numbered) = (HashSet::<_>::from_iter(gone.clone()), &mut *lock(&self.numbered));
+            gone.retain(|key| numbered.remove(key));
+            numbered.extend(stored.clone().filter(|key| !absent.contains(key)));
+        }
         delete(&mut copier.cluster, &gone)?;
 
         let mut left_out = lock(&self.left_out);
-        let named: HashSet<_> = job.keys.iter().filter_map(|key| left_out.take(key)).collect();
+        let named: HashSet<_> = stored.filter_map(|key| left_out.take(&key)).collect();
         for omission in omissions {
             if left_out.insert(Bytes::copy_from_slice(&omission.key)) && !named.contains(&omission.key) {
                 self.loader.name(&omission)?;

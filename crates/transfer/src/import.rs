@@ -1,6 +1,5 @@
 //! `tenure import`.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -61,41 +60,29 @@ pub fn run(args: Args) -> Result<()> {
     };
     let mut copier = Copier::new(open_destination(args.options.endpoint()?, args.overwrite, advice)?, nodes);
 
-    let mut databases = copier.databases()?;
     let existing = match (args.overwrite, args.follow) {
         (true, _) => Existing::Replaced,
         (_, true) => Existing::Followed,
         _ => Existing::Unexpected,
     };
-    let loader = Loader::new(Pace::new(args.options.rate, databases.remove("db0").unwrap_or(0)), existing);
-    name_databases(&databases, &loader)?;
+    let loader = Loader::new(Pace::new(args.options.rate, copier.databases()?.values().sum()), existing);
     let Some(cut_over) = cut_over else {
-        loader.count_omitted(databases.values().sum());
         copier
             .for_all_keys(args.options.jobs, |copier, job| loader.omit(copier.copy(&job, &loader)?.omissions))
+            .and_then(|()| copier.finish(&loader))
             .and_then(|()| copier.confirm())
             .context("the import is incomplete, and must be run again with --overwrite")?;
         loader.summarise("Imported");
         return loader.finish();
     };
 
-    let mut last_databases = Follower::subscribe(&copier, &loader, cut_over)?
+    Follower::subscribe(&copier, &loader, cut_over)?
         .run(&mut copier, args.options.jobs)
-        .and_then(|()| copier.databases())
+        .and_then(|()| copier.finish(&loader))
         .context(
             "do not cut over: the cluster is not a whole copy, and must be emptied for another import",
         )?;
-    last_databases.remove("db0");
-    loader.count_omitted(last_databases.values().sum());
-    last_databases.retain(|name, _| !databases.contains_key(name));
-    name_databases(&last_databases, &loader)?;
     loader.finish().context("every other key is up to date")?;
     eprintln!("The cluster is a whole copy of the source. Point the applications at it.");
     Ok(())
-}
-
-fn name_databases(databases: &BTreeMap<String, u64>, loader: &Loader) -> Result<()> {
-    let name =
-        |(name, keys)| loader.name_keys(&format!("{keys} keys in {name}"), "only database 0 is imported");
-    databases.iter().try_for_each(name)
 }

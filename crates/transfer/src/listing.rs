@@ -9,6 +9,7 @@ use std::thread::Scope;
 
 use anyhow::Result;
 use bytes::Bytes;
+use tenure_commands::Database;
 use tenure_resp::key_slot;
 
 use crate::node::Node;
@@ -19,23 +20,41 @@ const WINDOW_BYTES: usize = 32 * 1024 * 1024;
 pub(crate) const KEY_OVERHEAD_BYTES: usize = 96;
 const JOB_KEYS: usize = 256;
 
-/// Keys of neighbouring slots, all on one source.
-pub(crate) struct Job {
+/// One database of one of the source's servers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Place {
     pub node: usize,
+    pub database: Database,
+}
+
+impl Place {
+    /// The key as the cluster stores it.
+    pub fn stored(self, key: &Bytes) -> Bytes {
+        if self.database == Database::MAIN {
+            key.clone()
+        } else {
+            self.database.stored(key).into_owned().into()
+        }
+    }
+}
+
+/// Keys of neighbouring slots, as the source names them.
+pub(crate) struct Job {
+    pub place: Place,
     pub keys: Vec<Bytes>,
 }
 
-/// Each source that has more keys, with its number and cursor.
-type Unfinished = VecDeque<(usize, Node, String)>;
+/// Each place that has more keys, with its cursor.
+type Unfinished = VecDeque<(Place, Node, String)>;
 
 /// Lists the sources' keys on a thread of its own, a window ahead of whoever takes the jobs.
 pub(crate) fn list_ahead<'scope>(
     scope: &'scope Scope<'scope, '_>,
-    sources: Vec<Node>,
+    sources: Vec<(Place, Node)>,
 ) -> IntoIter<Result<Job>> {
     let (sender, jobs) = sync_channel(WINDOW_BYTES / KEY_OVERHEAD_BYTES / JOB_KEYS);
     let mut unfinished: Unfinished =
-        sources.into_iter().enumerate().map(|(node, source)| (node, source, "0".to_owned())).collect();
+        sources.into_iter().map(|(place, source)| (place, source, "0".to_owned())).collect();
     scope.spawn(move || {
         while !unfinished.is_empty() {
             match list_window(&mut unfinished) {
@@ -51,24 +70,24 @@ pub(crate) fn list_ahead<'scope>(
 fn list_window(unfinished: &mut Unfinished) -> Result<Vec<Job>> {
     let (mut window, mut bytes) = (Vec::new(), 0);
     while bytes < WINDOW_BYTES
-        && let Some((node, mut source, cursor)) = unfinished.pop_front()
+        && let Some((place, mut source, cursor)) = unfinished.pop_front()
     {
-        let (keys, next) = source.using(|source| source.scan(&cursor))?;
+        let (keys, next) = source.using(|source| source.select(place.database)?.scan(&cursor))?;
         bytes += keys.iter().map(|key| key.len() + KEY_OVERHEAD_BYTES).sum::<usize>();
-        window.extend(keys.into_iter().map(|key| (node, key)));
-        unfinished.extend(next.map(|next| (node, source, next)));
+        window.extend(keys.into_iter().map(|key| (place, key)));
+        unfinished.extend(next.map(|next| (place, source, next)));
     }
     Ok(jobs_of(window))
 }
 
-/// Cuts keys, each with the number of its node, into jobs.
-pub(crate) fn jobs_of(keys: Vec<(usize, Bytes)>) -> Vec<Job> {
-    let mut window = Vec::from_iter(keys.into_iter().map(|(node, key)| (node, key_slot(&key), key)));
-    window.sort_unstable_by_key(|&(node, slot, _)| (node, slot));
+/// Cuts keys, each with its place, into jobs.
+pub(crate) fn jobs_of(keys: Vec<(Place, Bytes)>) -> Vec<Job> {
+    let mut window = Vec::from_iter(keys.into_iter().map(|(place, key)| (place, key_slot(&key), key)));
+    window.sort_unstable_by_key(|&(place, slot, _)| (place, slot));
 
     let runs = window.chunk_by(|one, other| one.0 == other.0).flat_map(|run| run.chunks(JOB_KEYS));
     let jobs =
-        runs.map(|run| Job { node: run[0].0, keys: run.iter().map(|entry| entry.2.clone()).collect() });
+        runs.map(|run| Job { place: run[0].0, keys: run.iter().map(|entry| entry.2.clone()).collect() });
     // Bit-reversed order spreads the jobs in flight over the nodes of both sides.
     let mut jobs: Vec<_> = jobs.enumerate().collect();
     jobs.sort_unstable_by_key(|(index, _)| index.reverse_bits());

@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
-use tenure_commands::{HASH, STREAM, STRING, Unparsed, encode_whole, type_named, whole_read};
+use tenure_commands::{Database, HASH, STREAM, STRING, Unparsed, encode_whole, type_named, whole_read};
 use tenure_resp::{Element, Value, key_slot};
 
 use crate::connection::{Connection, Endpoint, printable};
 use crate::deadlines::{Lag, SourceTime};
+use crate::listing::Place;
 use crate::parts::Sheaves;
 use crate::record::{Omission, Record};
 use crate::source_hash::SourceHash;
@@ -32,6 +33,7 @@ const LASTING: i64 = -1;
 pub(crate) struct Source {
     pub connection: Connection,
     pub data_set: DataSet,
+    selected: Database,
     confirmed_at: Instant,
     /// Before Redis 7 there is only `PTTL`, which is added to [`RELATIVE_ORIGIN_MS`].
     has_absolute_deadlines: bool,
@@ -58,17 +60,47 @@ impl Source {
         Ok(Source {
             connection,
             data_set,
+            selected: Database::MAIN,
             confirmed_at: Instant::now(),
             has_absolute_deadlines,
             has_field_deadlines,
         })
     }
 
-    /// Each database that holds keys, such as `db0`, and how many.
-    pub fn databases(&mut self) -> Result<Vec<(String, u64)>> {
+    pub fn select(&mut self, database: Database) -> Result<&mut Source> {
+        if self.selected != database {
+            self.connection.call(&["SELECT", &database.number().to_string()])?;
+            self.selected = database;
+        }
+        Ok(self)
+    }
+
+    /// The text of each library of functions, by its name.
+    pub fn libraries(&mut self) -> Result<Vec<(Bytes, Bytes)>> {
+        self.connection.queue(&["FUNCTION", "LIST", "WITHCODE"]);
+        let reply = self.connection.receive()?;
+        if matches!(&reply, Value::Error(text) if text.starts_with(b"NOPERM")) {
+            eprintln!("Any functions are not imported, since the source's user may not run FUNCTION LIST.");
+        }
+        let library = |fields: &Value| {
+            let pairs = fields.as_array()?.as_chunks().0;
+            let field =
+                |name| pairs.iter().find(|[own, _]| own.as_text() == Some(name))?[1].as_bytes().cloned();
+            field("library_name").zip(field("library_code"))
+        };
+        // Before Redis 7, it is an unknown command.
+        let libraries = reply.as_array().unwrap_or_default().iter().map(library);
+        libraries.collect::<Option<_>>().context("the reply to FUNCTION LIST is malformed")
+    }
+
+    /// The number of each database that holds keys, and how many.
+    pub fn databases(&mut self) -> Result<Vec<(i64, u64)>> {
         let info = self.connection.report(&["INFO", "keyspace"])?;
         let databases = info.fields().filter_map(|(name, counts)| {
-            Some((printable(name.as_bytes()), counts.strip_prefix("keys=")?.split(',').next()?.parse().ok()?))
+            Some((
+                name.strip_prefix("db")?.parse().ok()?,
+                counts.strip_prefix("keys=")?.split(',').next()?.parse().ok()?,
+            ))
         });
         Ok(databases.collect())
     }
@@ -330,8 +362,8 @@ fn naming<'a>(command: &'a [u8], keys: &'a [Bytes]) -> Vec<&'a [u8]> {
 }
 
 impl Batch {
-    /// Puts its deadlines in the cluster's time, and makes records of its hashes.
-    pub fn translated(mut self, lag: Lag) -> Result<Batch> {
+    /// Puts its names and deadlines in the cluster's terms, and makes records of its hashes.
+    pub fn translated(mut self, place: Place, lag: Lag) -> Result<Batch> {
         self.records.iter_mut().for_each(|record| record.deadline_ms = lag.translate(record.deadline_ms));
         for hash in std::mem::take(&mut self.hashes) {
             match hash.encode(lag)? {
@@ -339,14 +371,20 @@ impl Batch {
                 None => self.omit(hash.key, "the hash is too large"),
             }
         }
+        let omitted = self.omissions.iter_mut().map(|omission| &mut omission.key);
+        self.records
+            .iter_mut()
+            .map(|record| &mut record.key)
+            .chain(omitted)
+            .for_each(|key| *key = place.stored(key));
         Ok(self)
     }
 
     /// Those of the keys that it was read for which the source did not have.
-    pub fn absent(&self, keys: &[Bytes]) -> Vec<Bytes> {
+    pub fn absent(&self, keys: impl Iterator<Item = Bytes>) -> Vec<Bytes> {
         let omitted = self.omissions.iter().map(|omission| &omission.key);
         let found: HashSet<_> = self.records.iter().map(|record| &record.key).chain(omitted).collect();
-        keys.iter().filter(|key| !found.contains(key)).cloned().collect()
+        keys.filter(|key| !found.contains(key)).collect()
     }
 
     fn omit(&mut self, key: Bytes, reason: &str) {

@@ -18,7 +18,7 @@ use crate::{Cluster, assert_ends};
 const FAR_MS: u64 = 99_999_999_999_999;
 
 /// Keys of every type, small and large. Returns their names.
-fn fill(server: &mut impl Server) -> Vec<String> {
+pub fn fill(server: &mut impl Server) -> Vec<String> {
     let mut commands = Vec::new();
     for (size, count) in [("small", 3), ("large", 9000)] {
         let numbers = || 0..count;
@@ -56,7 +56,7 @@ fn fill(server: &mut impl Server) -> Vec<String> {
     keys_of(server)
 }
 
-fn keys_of(server: &mut impl Server) -> Vec<String> {
+pub fn keys_of(server: &mut impl Server) -> Vec<String> {
     let keys = insist(server, "KEYS *");
     let mut keys =
         Vec::from_iter(keys.as_array().unwrap().iter().map(|key| key.as_text().unwrap().to_owned()));

@@ -222,7 +222,7 @@ fn a_cut_over_takes_what_consumer_groups_did_unreported() {
 
 #[test]
 fn a_cut_over_counts_the_keys_that_cannot_be_taken_by_then() {
-    let (cluster, valkey) = (Cluster::start(8), Valkey::start(&[]));
+    let (cluster, valkey) = (Cluster::start(8), Valkey::start(&["--databases", "17"]));
     let mut source = valkey.connect();
     let long = format!("SET {} text", "k".repeat(100_000));
     for command in ["SETRANGE mended 10000000 x", "SET retyped text", "SET grown text"] {
@@ -236,7 +236,7 @@ fn a_cut_over_counts_the_keys_that_cannot_be_taken_by_then() {
         "SETRANGE retyped 10000000 x",
         "SETRANGE grown 10000000 x",
         &long,
-        "SELECT 2",
+        "SELECT 16",
         "SET other text",
     ] {
         source.say(command);

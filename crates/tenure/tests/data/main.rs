@@ -4,6 +4,8 @@ mod backup;
 #[cfg(feature = "valkey")]
 mod collections;
 #[cfg(feature = "valkey")]
+mod databases;
+#[cfg(feature = "valkey")]
 mod export;
 #[cfg(feature = "valkey")]
 mod follow;

@@ -33,7 +33,8 @@ fn random_commands_and_transactions_get_valkeys_replies() {
 
 #[test]
 fn an_import_keeps_deadlines_and_names_what_it_cannot_take() {
-    let (cluster, valkey) = (Cluster::start(8), Valkey::start(&["--requirepass", "sesame"]));
+    let (cluster, valkey) =
+        (Cluster::start(8), Valkey::start(&["--requirepass", "sesame", "--databases", "17"]));
     let mut source = valkey.connect();
     for command in [
         "AUTH sesame",
@@ -45,7 +46,7 @@ fn an_import_keeps_deadlines_and_names_what_it_cannot_take() {
         "HSETEX partly PXAT 90000000000789 FIELDS 1 name value",
         "SETRANGE large 10000000 x",
         "SETRANGE huge 20000000 x",
-        "SELECT 3",
+        "SELECT 16",
         "SET elsewhere text",
         "SELECT 0",
     ] {
@@ -61,7 +62,7 @@ fn an_import_keeps_deadlines_and_names_what_it_cannot_take() {
     let named = String::from_utf8(output.stdout).unwrap();
     let mut named: Vec<_> = named.lines().map(|line| line.split_once('\t').unwrap().0).collect();
     named.sort();
-    assert_eq!(named, [r#""huge""#, r#""large""#, r#""wide\n""#, "1 keys in db3"]);
+    assert_eq!(named, [r#""huge""#, r#""large""#, r#""wide\n""#, "1 keys in db16"]);
 
     let mut imported = cluster.connect();
     for question in [
