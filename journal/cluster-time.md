@@ -2,7 +2,7 @@
 
 In 0.2.2 an owner went by its own wall clock. One node that was an hour ahead deleted 4,368 of 10,000 live keys for good,
 because an expiry is a tombstone. A slow node did the same harm later, by setting deadlines an hour early.
-[docs/internals/time.md](../docs/internals/time.md) describes the result. The options were judged on paper, and only the chosen ones were built.
+[The manual](../docs/internals/compute-node.md#time) describes the result. The options were judged on paper, and only the chosen ones were built.
 
 ## Where the time comes from
 
