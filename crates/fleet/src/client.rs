@@ -1,15 +1,16 @@
 //! A blocking RESP2 client for questions to one node: topology, counters, and single commands in tests.
 
 use std::collections::BTreeMap;
-use std::io::{BufRead, BufReader, ErrorKind, Write};
+use std::io::Write;
 use std::net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::BytesMut;
-use socket2::{Domain, Socket, Type};
-use tenure_resp::{ReplyParser, Value, write_request};
+use tenure_resp::{Value, write_request};
 use tenure_tls::{Trust, Wire, requires_tls};
+
+use crate::wire::{Replies, dial};
 
 /// The number of Redis Cluster slots.
 pub const SLOTS: usize = 16_384;
@@ -62,8 +63,8 @@ impl Default for ClientOptions {
 }
 
 pub struct Client {
-    stream: BufReader<Wire<TcpStream>>,
-    unparsed: BytesMut,
+    stream: Wire<TcpStream>,
+    replies: Replies,
 }
 
 impl Client {
@@ -72,18 +73,10 @@ impl Client {
     }
 
     pub fn connect_with(address: SocketAddr, options: &ClientOptions) -> Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        if let Some(source) = options.source {
-            socket.bind(&SocketAddr::new(source, 0).into())?;
-        }
-        socket
-            .connect_timeout(&address.into(), options.timeout)
+        let socket = dial(address, options.source, options.timeout)
             .with_context(|| format!("cannot connect to {address}"))?;
-        socket.set_tcp_nodelay(true)?;
-        socket.set_read_timeout(Some(options.timeout))?;
-        socket.set_write_timeout(Some(options.timeout))?;
-        let wire = Wire::new(socket.into(), &address.to_string(), options.trust.as_ref())?;
-        let mut client = Self { stream: BufReader::new(wire), unparsed: BytesMut::new() };
+        let wire = Wire::new(socket, &address.to_string(), options.trust.as_ref())?;
+        let mut client = Self { stream: wire, replies: Replies::default() };
         if let Some(password) = &options.password {
             // Any other answer shows that the password may be sent.
             if let Reply::Error(error) = client.call(&["PING"])? {
@@ -101,9 +94,9 @@ impl Client {
     pub fn call(&mut self, arguments: &[impl AsRef<[u8]>]) -> Result<Reply> {
         let mut request = BytesMut::new();
         write_request(&mut request, arguments);
-        self.stream.get_mut().write_all(&request)?;
-        self.stream.get_mut().flush()?;
-        match read_reply(&mut self.stream, &mut self.unparsed)? {
+        self.stream.write_all(&request)?;
+        self.stream.flush()?;
+        match self.replies.read(&mut self.stream).context("no reply")?.into() {
             Reply::Error(error) if error.starts_with("UNKNOWN ") => bail!(error),
             reply => Ok(reply),
         }
@@ -119,7 +112,7 @@ impl Client {
     }
 
     pub fn slots(&mut self) -> Result<Vec<SlotRange>> {
-        let asked = self.stream.get_ref().socket.peer_addr()?.ip();
+        let asked = self.stream.socket.peer_addr()?.ip();
         let reply = self.call(&["CLUSTER", "SLOTS"])?;
         let Reply::Array(entries) = &reply else { bail!("CLUSTER SLOTS answered {reply:?}") };
         let parse = |entry| slot_range(entry, asked).with_context(|| format!("bad slot range {entry:?}"));
@@ -141,32 +134,16 @@ fn slot_range(entry: &Reply, asked: IpAddr) -> Option<SlotRange> {
     valid.then_some(SlotRange { first: *first as u16, last: *last as u16, owner })
 }
 
-fn read_reply(stream: &mut impl BufRead, unparsed: &mut BytesMut) -> Result<Reply> {
-    let mut parser = ReplyParser::default();
-    loop {
-        if let Some(value) = parser.parse(unparsed)? {
-            return Ok(value.into());
-        }
-        let read = match stream.fill_buf() {
-            Err(error) if error.kind() == ErrorKind::Interrupted => continue,
-            read => read.context("no reply")?,
-        };
-        ensure!(!read.is_empty(), "the connection closed");
-        unparsed.extend_from_slice(read);
-        let length = read.len();
-        stream.consume(length);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn a_slot_range_without_a_host_names_the_node_that_was_asked() {
-        let reply =
-            read_reply(&mut &b"*3\r\n:0\r\n:99\r\n*2\r\n$0\r\n\r\n:7000\r\n"[..], &mut BytesMut::new())
-                .unwrap();
+        let reply = Replies::default()
+            .read(&mut &b"*3\r\n:0\r\n:99\r\n*2\r\n$0\r\n\r\n:7000\r\n"[..])
+            .unwrap()
+            .into();
         let range = slot_range(&reply, "127.0.0.9".parse().unwrap());
         assert_eq!(range, Some(SlotRange { first: 0, last: 99, owner: "127.0.0.9:7000".parse().unwrap() }));
     }
@@ -174,7 +151,7 @@ mod tests {
     #[test]
     fn truncated_and_foreign_replies_are_errors() {
         for bytes in ["", "$5\r\nab", "*2\r\n:1\r\n", "HTTP/1.1 400\r\n"] {
-            assert!(read_reply(&mut bytes.as_bytes(), &mut BytesMut::new()).is_err(), "{bytes:?}");
+            assert!(Replies::default().read(&mut bytes.as_bytes()).is_err(), "{bytes:?}");
         }
     }
 }

@@ -21,6 +21,7 @@ mod port;
 mod process;
 mod proxy;
 mod strain;
+mod wire;
 
 pub use client::{Client, ClientOptions, Reply, SLOTS, SlotRange};
 pub use config::Config;
@@ -29,3 +30,4 @@ pub use gateway::Gateway;
 pub use port::Port;
 pub use process::{State, Usage};
 pub use strain::Strain;
+pub use wire::{Replies, dial};

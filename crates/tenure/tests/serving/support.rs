@@ -1,16 +1,15 @@
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
-use socket2::{Domain, Socket, Type};
 use tempfile::TempDir;
 use tenure_control::inspect;
-use tenure_fleet::{Client, Config, Fleet, NodeId, Port};
+use tenure_fleet::{Client, Config, Fleet, NodeId, Port, Replies, dial};
 use tenure_host::os::block_on;
 use tenure_pool::Pool;
-use tenure_resp::{ReplyParser, Value, key_slot, write_request};
+use tenure_resp::{Value, key_slot, write_request};
 use tenure_verbs::Secrets;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -110,8 +109,7 @@ impl Cluster {
 /// A connection that can pipeline, and speak either protocol.
 pub struct Wire {
     pub stream: TcpStream,
-    input: BytesMut,
-    parser: ReplyParser,
+    replies: Replies,
 }
 
 impl Wire {
@@ -120,29 +118,13 @@ impl Wire {
     }
 
     pub fn connect_from(source: IpAddr, address: SocketAddr) -> io::Result<Wire> {
-        let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
-        socket.bind(&SocketAddr::new(source, 0).into())?;
-        socket.connect(&address.into())?;
-        socket.set_tcp_nodelay(true)?;
-        socket.set_read_timeout(Some(PATIENCE))?;
-        socket.set_write_timeout(Some(PATIENCE))?;
-        Ok(Wire { stream: socket.into(), input: BytesMut::new(), parser: ReplyParser::default() })
+        Ok(Wire { stream: dial(address, Some(source), PATIENCE)?, replies: Replies::default() })
     }
 
     pub fn receive(&mut self) -> io::Result<Value> {
-        let mut buffer = [0; 16 << 10];
-        loop {
-            if let Some(value) = self.parser.parse(&mut self.input).unwrap() {
-                return Ok(value);
-            }
-            match self.stream.read(&mut buffer) {
-                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-                Ok(count) => self.input.extend_from_slice(&buffer[..count]),
-                // The kernel does not restart a read that has a time-out.
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
-        }
+        self.replies
+            .read(&mut self.stream)
+            .inspect_err(|error| assert_ne!(error.kind(), io::ErrorKind::InvalidData))
     }
 
     /// Sends all the commands, whose words are separated by spaces, and then reads all the replies.
