@@ -730,3 +730,48 @@ From reading alone:
 - An erasure renames only that member's `disk`, so its siblings and other files stay, and a crash leaves the old disk or a draft.
 - The mark names one disk, so a late or repeated one does nothing to the next, and another pool's disk is passed over. A running clone of the whole pool is not another pool: it could dismiss a member of the original that it had given up and then reached.
 - `repair --lost` changes nothing for a node that the order has given up already, so that one is still erased.
+
+## The checks since `d35bfb9`
+
+A model that wrote none of the product checked these on debug builds, on four cores of a busy machine. Each row is one run unless it says otherwise.
+
+| Piece | Commit | Run | Checked | Result |
+|---|---|---|---|---|
+| Shared reads of a hot key | `d35bfb9` | `hot_reads`, with no fault | 62,985 answers | **1,462 were stale** (B188): see below |
+| A gateway's read ahead of a script | `d35bfb9` | One lost answer and a kill | 1 read | **It saw the later write** (B189) |
+| `export --follow` | `d35bfb9` | `standby`, to a Valkey, a cluster of three and a Tenure | 179,712 writes of every type through 29 faults; 10,000 keys compared | Held |
+| Keyspace events | `d35bfb9` | `events`, with faults and with only leaves | 868,097 events that were owed, to 35 subscriptions | Held. No leave disconnected a gateway's subscriber |
+| Slow nodes, second reads, zones | `d35bfb9` | `slowness` | 241,410 answers, with 14 verdicts of slowness logged | Held. The longest wait was 2.1 s. Second reads were not counted, and M7 was not provoked |
+| A gateway's login, with TLS on both sides | `d35bfb9` | 244 commands before a login; wrong and missing passwords; a rotation beside four kills | 137,670 increments | Held. No log had a password |
+| Folding; members' numbers | `d35bfb9` | The deleted scripts of B68 and B72 | 10,000 unchanged values beside 150,000 puts; 254 members | Both passed |
+| The fixes of B188 and B189 | `8fb1d5f`, `d985355` | `hot_reads`; `gateways`, now with undeclared keys | 1,682,163 and 1,420,551 answers | Held |
+| Functions and settings with no lease | `26dd63f` | Changes beside calls at five ports, with and without faults, which paused a gateway too | 145,606 calls, 1,228 changes, 279 first events | Held. No clock was stopped, so the earlier code passes this as well |
+| Late and waiting scripts (S22, S33) | `26dd63f` | `impatience`, now with undeclared keys; pipelines beside a model | 506,941 writes, beside 939 given up; 260,266 answers | Held |
+| A returning disk (C24) | `8fb1d5f`, `26dd63f` | A clone that had given the node up; TLS with and without `--tls-ca`; 15 kills during the return | 1,000 keys in each | Held. On `d35bfb9` the clone had the disk erased |
+| The same, with that node empty | `26dd63f` | | 1,000 keys | **The original served the clone's values** (B190): see below |
+| Users | `d985355` | One file of 60 random users, here and on Valkey 9.1 | 30,000 commands, plain, queued and in scripts; 48 tries at another database | The same verdicts, but for 28 `GEORADIUS`es with two destinations, of which Tenure checks the one that it writes |
+| A gateway's holds (S44) | `c526d21` | Six outages of 12 s, of the pool or of all compute nodes | About 550,000 answers | None was wrong. **A lone write waited 8.8 s for its error**, against 4.6 s before |
+| B174 to B186 | `833978e` | Their 14 first scripts, three times with and three without their triggers | 84 | All passed but B179's three, which end by starting a node on expired files. With the good files put back for that step, it passed three times |
+
+### Two more rules that went by a script's declared keys
+
+S22 was known to look only at the keys that a script declares. A search for every other use of an order's keys found two more: the reads that may share a question (S16), and those that a write carries (S25).
+The first needs no fault, only a key with 2,000 requests a second. No load had used an undeclared key on a forwarding port. `gateways`, `impatience`, `hot_reads` and `pipelines` now all do.
+
+### A clone displaces its original
+
+The clone was made by copying three directories of four, and running `move-memory` for each. Its standing order gave the fourth up, and later admitted an empty node at that address, which was the original's.
+The original's workers then served the clone's data, and `status` showed four nodes up. Most likely they had read the clone's directory there, and followed its three moves. A real move leaves the same traces.
+
+### Tests that replaced scripts
+
+| Bug | The script | The tests | Judgement |
+|---|---|---|---|
+| B68 | Searched the nodes' files for values that had moved | Believed the product's `relocated_bytes` | Weaker. The test now searches the files too |
+| B72 | Added and drained 254 nodes, with no data | Uses numbers again under a limit of five, and reads data back; makes 3,000 changes to a model | As strict |
+
+### Checkers that stay apart
+
+The audit, the simulator and `storm` each search for an order, and were to become one. The simulator's is quick only because every write has a unique token, which it uses to prune. The audit's has no such tokens,
+and lets a write of unknown outcome expire. `storm`'s is in Go, with its clients and a model of 30 commands. One search would need a hook for each of those, and the audit would lose its independence, so they were left.
+The fleet's client and the serving tests' now share their socket and reader. The tools' client streams long replies to a file, and the conformance tests' keeps each element's type, so those two share only the parser.

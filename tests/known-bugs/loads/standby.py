@@ -101,4 +101,5 @@ def case(lab, _):
     return judge(not wrong, f"after {applied} writes and {faults} faults, {len(wrong)} of {len(ours)} keys differ {wrong[:4]}")
 
 
-main(case)
+if __name__ == "__main__":
+    main(case)
