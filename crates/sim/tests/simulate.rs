@@ -80,6 +80,7 @@ const SABOTAGES: &[&str] = &[
     "S40.heir",
     "T10",
     "T11",
+    "T13",
     "S30.count",
     "S30.doubt",
     "S31",

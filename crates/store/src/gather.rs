@@ -4,7 +4,8 @@
 //! and one that needs no values loads none.
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::future::try_join;
+use futures_util::{FutureExt, StreamExt, stream};
 use tenure_host::{hooks, next_turn};
 use tenure_partition::{Error, Key, Value};
 
@@ -16,7 +17,7 @@ use crate::stats::count;
 use crate::{Access, Operation};
 
 /// Enough to keep a link busy. Its window bounds the bytes.
-const LOADS_AT_ONCE: usize = 512;
+pub(crate) const LOADS_AT_ONCE: usize = 512;
 /// Reading a record up to this long costs little more than reading its head.
 const UNNEEDED_BYTES: usize = 2 << 10;
 /// What holding a hidden key takes, besides its value.
@@ -130,18 +131,22 @@ impl<O: Operation> Run<O> {
                 }
             }
         };
-        let mut loads = stream::iter(wanted).map(load).buffer_unordered(LOADS_AT_ONCE);
-        while let Some(loaded) = loads.next().await {
-            let (key, value) = loaded.map_err(|error| Stop::Refused(error.into()))?;
-            held.bytes += PIN_BYTES + value.as_ref().map_or(0, |value| value.bytes.len());
-            held.pinned.insert(key, value.map(|value| value.bytes));
-            self.afford(held.bytes + other_bytes)?;
-            self.end_load().await;
-        }
-        Ok(())
+        let around = self.pages_around(&wanted, held);
+        let pinning = async {
+            let mut loads = stream::iter(wanted).map(load).buffer_unordered(LOADS_AT_ONCE);
+            while let Some(loaded) = loads.next().await {
+                let (key, value) = loaded.map_err(|error| Stop::Refused(error.into()))?;
+                held.bytes += PIN_BYTES + value.as_ref().map_or(0, |value| value.bytes.len());
+                held.pinned.insert(key, value.map(|value| value.bytes));
+                self.afford(held.bytes + other_bytes)?;
+                self.end_load().await;
+            }
+            Ok(())
+        };
+        try_join(pinning, self.warm(around).map(Ok)).await.map(drop)
     }
 
-    async fn end_load(&self) {
+    pub async fn end_load(&self) {
         self.ownership.queues.borrow_mut().obstacle = None;
         // Not `pace`, which can take many turns: other readers may be queued behind these loads.
         if self.ownership.shared.costly.is_over() {

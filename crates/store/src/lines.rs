@@ -158,6 +158,12 @@ impl<O: Operation> Lines<O> {
         &mut self.waiting[position].job
     }
 
+    /// How many wait behind a job that is first in its lines, in the longest of them.
+    pub fn followers(&self, position: usize) -> usize {
+        let lines = self.waiting[position].lines.iter().map(|&line| &self.lines[line as usize]);
+        lines.map(|line| line.jobs.len() - line.first - 1).max().unwrap_or(0)
+    }
+
     /// Only for a job of one key: what lines keep is charged to nobody.
     pub fn share_with_followers(&mut self, position: usize, found: &Found) {
         if let [only] = self.waiting[position].lines[..] {

@@ -318,7 +318,7 @@ impl Recipe {
             _ if rule.starts_with("S19") => Recipe::Drill(Drill::Pages),
             "S40.gap" | "S40.heir" => Recipe::Drill(Drill::Feed),
             "T10" => Recipe::Drill(Drill::ScatteredShrinking),
-            "T11" => Recipe::Drill(Drill::Pages),
+            "T11" | "T13" => Recipe::Drill(Drill::Pages),
             "S11.field" => Recipe::Drill(Drill::ExpiredField),
             "S33.session" | "S33.place" => Recipe::Drill(Drill::UndeclaredKeys),
             "S34.next" | "S34.gap" => Recipe::Drill(Drill::BlockedClients),

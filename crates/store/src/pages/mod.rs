@@ -10,6 +10,7 @@
 mod marks;
 mod reaper;
 mod settlement;
+mod warming;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;

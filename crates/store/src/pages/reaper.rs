@@ -34,6 +34,8 @@ pub(crate) struct Paging {
     /// `None` until it has been read.
     graves: RefCell<Option<Range<u64>>>,
     salt: OnceCell<u64>,
+    /// T13: what it has used of its allowance.
+    pub(super) warmed_bytes: Cell<usize>,
 }
 
 fn grave_key(number: u64) -> Key {
@@ -99,7 +101,12 @@ impl<O: Operation> Ownership<O> {
             let may_have_pages = self.fenced().expect("it has served").may_have_hidden_keys();
             let must_read = may_have_pages && !hooks::sabotaged("S19.graves");
             let graves = (!must_read).then_some(0..0).into();
-            Paging { may_have_pages: may_have_pages.into(), graves, salt: OnceCell::new() }
+            Paging {
+                may_have_pages: may_have_pages.into(),
+                graves,
+                salt: OnceCell::new(),
+                warmed_bytes: Cell::new(0),
+            }
         })
     }
 

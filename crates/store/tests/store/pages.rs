@@ -71,6 +71,36 @@ fn an_operation_reads_more_pages_than_the_cache_holds_and_a_blind_write_frees_th
 }
 
 #[test]
+fn a_busy_collection_is_loaded_in_a_few_rounds_if_the_cache_has_room() {
+    with_pool(1000, 1, async |rig| {
+        let owner = rig.owner(0, 1 << 20).await;
+        for _ in 0..20 {
+            grow(&owner, 0, 100).await.unwrap();
+        }
+        let read = |worker: &Worker, number: u32| {
+            worker.run(&[0], Access::Read, move |keys| {
+                let id = PageId { collection: extent(keys).unwrap().collection, number };
+                vec![keys.page(id).ok().map(|page| page[..1].to_vec())]
+            })
+        };
+        // The readers that come at once, the cache, the most that may miss, and the most pages cached.
+        for (cell, (readers, cache_bytes, most_misses, most_pages)) in
+            (1..).zip([(2000, 16 << 20, 5, 4000), (1, 16 << 20, 2, 200), (2000, 100_000, 2001, 100)])
+        {
+            let heir = rig.owner(cell, cache_bytes).await;
+            let pages = join_all((0..readers).map(|number| read(&heir, number))).await;
+            assert!(
+                (0..).zip(pages).all(|(number, page): (u32, _)| page.unwrap() == [Some(vec![number as u8])])
+            );
+            let stats = heir.store.stats();
+            assert!(stats.cache_misses + stats.cache_pointer_hits <= most_misses, "{stats:?}");
+            assert!(stats.cache_value_bytes <= most_pages * PAGE_BYTES as u64, "{stats:?}");
+            assert!(stats.read_verbs <= 6 * u64::from(readers + 10), "{stats:?}");
+        }
+    });
+}
+
+#[test]
 fn a_full_pool_lets_a_value_shrink_and_takes_puts_again_once_it_has() {
     with_pool(60, 1, async |rig| {
         let (owner, mut pages) = (rig.owner(0, 1 << 20).await, 0);
