@@ -15,6 +15,8 @@ use crate::{Error, Map, Result, varint};
 
 const NARROW_BYTES: usize = u16::MAX as usize;
 const MAP_BITS: u8 = 0b111;
+/// These are quicker to pass one by one than to halve, since the processor then guesses wrong only once.
+const FEW_ENTRIES: usize = 10;
 
 /// A tag, a short key's length, and an end.
 const ENTRY_OVERHEAD_BYTES: usize = 4;
@@ -30,13 +32,17 @@ impl Key<'_> {
     /// Its map and its first eleven bytes, in the highest bits. A smaller start is that of a smaller key.
     #[inline]
     pub fn start(self) -> u128 {
-        let mut start = [0; 16];
-        start[0] = self.map;
-        match self.bytes.first_chunk::<11>() {
-            Some(first) => start[1..12].copy_from_slice(first),
-            None => start[1..][..self.bytes.len()].copy_from_slice(self.bytes),
-        }
-        u128::from_be_bytes(start)
+        let rest = self.bytes.get(8..).map_or(0, word_of) >> 40;
+        u128::from(self.map) << 120 | u128::from(word_of(self.bytes)) << 56 | u128::from(rest) << 32
+    }
+}
+
+/// The first eight bytes, with zeros for any that are lacking.
+#[inline(always)]
+fn word_of(bytes: &[u8]) -> u64 {
+    match bytes.first_chunk() {
+        Some(&word) => u64::from_be_bytes(word),
+        None => bytes.iter().rfold(0, |word, &byte| word >> 8 | u64::from(byte) << 56),
     }
 }
 
@@ -190,26 +196,52 @@ impl<'a> Block<'a> {
         self.entries(0..self.len())
     }
 
-    /// How many keys its first `count` entries add.
-    pub fn added(&self, count: usize) -> Result<i64> {
-        let tags = (0..count).map(|index| self.entries.get(self.start(index)).ok_or(Error::Damaged));
+    /// How many keys these entries add.
+    #[inline]
+    pub fn added(&self, indices: Range<usize>) -> Result<i64> {
+        let tags = indices.map(|index| self.entries.get(self.start(index)).ok_or(Error::Damaged));
         tags.map(|tag| Ok(Effect(*tag?).added())).sum()
     }
 
-    /// The first index from `low` whose key is not `is_before`.
-    #[inline(always)]
-    pub fn partition_point(&self, mut low: usize, is_before: impl Fn(Key<'_>) -> bool) -> Result<usize> {
-        let mut high = self.len();
-        while low < high {
+    /// How many entries have smaller keys.
+    #[inline]
+    pub fn rank(&self, key: Key<'_>) -> Result<usize> {
+        self.rank_within(0..self.len(), key)
+    }
+
+    /// The first of these indices whose key is not smaller, or else their end.
+    pub fn rank_within(&self, indices: Range<usize>, key: Key<'_>) -> Result<usize> {
+        let word = word_of(key.bytes);
+        let Range { start: mut low, end: mut high } = indices;
+        while low + FEW_ENTRIES < high {
             let middle = (low + high) / 2;
-            if is_before(self.entry(middle)?.key) { low = middle + 1 } else { high = middle }
+            if self.is_before(middle, key, word)? { low = middle + 1 } else { high = middle }
+        }
+        while low < high && self.is_before(low, key, word)? {
+            low += 1;
         }
         Ok(low)
     }
 
-    /// How many entries have smaller keys.
-    pub fn rank(&self, key: Key<'_>) -> Result<usize> {
-        self.partition_point(0, |other| other < key)
+    /// `word` is the key's. It usually decides, and the entry need not be parsed.
+    #[inline(always)]
+    fn is_before(&self, index: usize, key: Key<'_>, word: u64) -> Result<bool> {
+        let start = self.start(index);
+        if let Some(&[tag, 8..0x80, ref own @ ..]) = self.entries.get(start..start + 10) {
+            let (own, wanted) = (
+                u128::from(tag & MAP_BITS) << 64 | u128::from(word_of(own)),
+                u128::from(key.map) << 64 | u128::from(word),
+            );
+            if own != wanted {
+                return Ok(own < wanted);
+            }
+        }
+        self.is_wholly_before(index, key)
+    }
+
+    #[inline(never)]
+    fn is_wholly_before(&self, index: usize, key: Key<'_>) -> Result<bool> {
+        Ok(self.entry(index)?.key < key)
     }
 
     /// The key's rank, and its entry if it has one.

@@ -196,6 +196,11 @@ impl<'a> Collection<'a> {
         self.change(Key { map, bytes: key }, Before { is_present: true, page: None }, None)
     }
 
+    /// Likewise.
+    pub fn replace_present(&mut self, map: Map, key: &[u8], value: &[u8]) -> Result<()> {
+        self.change(Key { map, bytes: key }, Before { is_present: true, page: None }, Some(value))
+    }
+
     /// Returns how many there were. If they are most of the collection, it takes time only for the rest.
     pub fn remove_ranks(&mut self, map: Map, ranks: Range<u64>) -> Result<u64> {
         let ranks = ranks.start..ranks.end.max(ranks.start);
@@ -241,9 +246,9 @@ impl<'a> Collection<'a> {
 
     /// Whether to [keep only](Self::keep_only) this many entries, rather than remove the others one by one.
     pub fn is_quicker_to_rebuild(&self, kept: u64) -> bool {
+        let removes = |for_each: u64| self.entries() >= kept.saturating_mul(for_each + 1);
         // They are stored twice until the old pages have been reaped.
-        let removed_for_each = if self.pages.shape().is_short_of_room { 100 } else { 2 };
-        self.head.paging.is_some() && self.entries() >= kept.saturating_mul(removed_for_each + 1)
+        self.head.paging.is_some() && removes(2) && (removes(100) || !self.pages.is_short_of_room())
     }
 
     /// Removes all but these entries, which it has, and leaves all its pages to be reaped (T7).

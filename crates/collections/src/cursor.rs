@@ -16,6 +16,8 @@ use crate::{Collection, Error, Result};
 const READ_AHEAD_FACTOR: u64 = 4;
 /// How much of a [`Cursor::limit`] it asks for at first.
 const MOST_EXPECTED: u64 = 4096;
+/// After this many removed keys in a row, it tries to leap over the rest.
+const REMOVED_BEFORE_LEAP: usize = 4;
 
 /// A key and its value.
 pub type Pair<'a> = (&'a [u8], &'a [u8]);
@@ -44,14 +46,13 @@ impl Direction {
     }
 }
 
-/// A block that has entries left for the present leaf.
+/// A block that has had entries for the present leaf.
 #[derive(Clone)]
 struct Source<'a> {
     next: Entry<'a>,
     block: Block<'a>,
+    /// That entry, and those that follow it.
     rest: Range<usize>,
-    /// The lowest is the newest.
-    age: usize,
 }
 
 /// It borrows the collection. To go on after a change, start another from the last key.
@@ -64,8 +65,11 @@ pub struct Cursor<'a> {
     start: OwnedKey,
     end: OwnedKey,
     has_more_leaves: bool,
-    /// The last has the next key, and of those that have it, is the newest.
+    /// The newest first.
     sources: SmallVec<[Source<'a>; 1]>,
+    /// For each source that has entries left, the [start](Key::start) of its next key, inverted if going down, and then its
+    /// index. The last has the next key, and of those that have it, is the newest.
+    queue: SmallVec<[u128; 2]>,
     changes: btree_map::Range<'a, OwnedKey, Change>,
     next_change: Option<Entry<'a>>,
     left: u64,
@@ -93,6 +97,7 @@ impl<'a> Cursor<'a> {
             start,
             end,
             sources: SmallVec::new(),
+            queue: SmallVec::new(),
             next_change: direction.next(&mut changes).map(entry_of),
             changes,
             left: u64::MAX,
@@ -200,11 +205,13 @@ impl<'a> Cursor<'a> {
     /// The newest entry of the next key that is present.
     #[inline]
     fn step(&mut self) -> Result<Option<Entry<'a>>> {
+        let mut removed = 0;
         loop {
-            while self.sources.is_empty() && self.has_more_leaves {
+            while self.queue.is_empty() && self.has_more_leaves {
                 self.enter_leaf()?;
+                removed = 0;
             }
-            let stored = self.sources.last().map(|source| source.next);
+            let stored = self.queue.last().map(|&last| self.source(last).next);
             let entry = match (self.next_change, stored) {
                 (None, None) => return Ok(None),
                 (None, Some(stored)) => stored,
@@ -225,41 +232,83 @@ impl<'a> Cursor<'a> {
             if entry.effect.is_present() {
                 return Ok(Some(entry));
             }
+            removed += 1;
+            if removed == REMOVED_BEFORE_LEAP {
+                self.leap()?;
+            }
         }
+    }
+
+    #[inline(always)]
+    fn source(&self, queued: u128) -> &Source<'a> {
+        &self.sources[queued as u32 as usize]
     }
 
     #[inline]
     fn pass(&mut self, key: Key<'_>) -> Result<()> {
-        while self.sources.last().is_some_and(|source| source.next.key.cmp(&key).is_eq()) {
+        while self.queue.last().is_some_and(|&last| self.source(last).next.key.cmp(&key).is_eq()) {
             self.advance()?;
         }
         Ok(())
     }
 
-    /// Moves the last source on.
+    /// Moves on the source that has the next key.
     #[inline]
     fn advance(&mut self) -> Result<()> {
-        let source = self.sources.last_mut().expect("it has just given an entry");
-        match self.direction.next(&mut source.rest) {
-            Some(index) => {
-                source.next = source.block.entry(index)?;
-                self.place_last();
+        let index = self.queue.pop().expect("it has just given an entry") as u32 as usize;
+        self.direction.next(&mut self.sources[index].rest);
+        self.enqueue(index)
+    }
+
+    #[inline]
+    fn enqueue(&mut self, index: usize) -> Result<()> {
+        let (direction, sources) = (self.direction, &mut self.sources[..]);
+        let Some(next) = direction.next(&mut sources[index].rest.clone()) else { return Ok(()) };
+        let next = sources[index].block.entry(next)?;
+        sources[index].next = next;
+        let inversion = if direction == Direction::Up { 0 } else { u128::MAX << u32::BITS };
+        let queued = next.key.start() ^ inversion | index as u128;
+        self.queue.push(queued);
+        let queue = &mut self.queue[..];
+        for place in (1..queue.len()).rev() {
+            let other = queue[place - 1];
+            let keys = match (queued ^ other) >> u32::BITS {
+                0 => direction.order(next.key, sources[other as u32 as usize].next.key),
+                _ => Ordering::Equal,
+            };
+            if keys.then(queued.cmp(&other)).is_lt() {
+                break;
             }
-            None => drop(self.sources.pop()),
+            (queue[place - 1], queue[place]) = (queued, other);
         }
         Ok(())
     }
 
-    #[inline]
-    fn place_last(&mut self) {
-        let sources = &mut self.sources[..];
-        for index in (1..sources.len()).rev() {
-            let (moved, other) = (&sources[index], &sources[index - 1]);
-            if self.direction.order(moved.next.key, other.next.key).then(moved.age.cmp(&other.age)).is_lt() {
-                break;
-            }
-            sources.swap(index, index - 1);
+    /// A queue's end has hundreds of removed keys. This passes all up to the newest removal that is next in its source, if
+    /// their effects add up to nothing (T2).
+    #[inline(never)]
+    fn leap(&mut self) -> Result<()> {
+        let is_removing = |source: &&Source<'a>| !source.rest.is_empty() && !source.next.effect.is_present();
+        let Some(target) = self.sources.iter().find(is_removing).map(|source| source.next.key) else {
+            return Ok(());
+        };
+        let (mut rests, mut present) = (SmallVec::<[Range<usize>; 32]>::new(), 0);
+        for Source { block, rest, .. } in &self.sources {
+            let rank = block.rank_within(rest.clone(), target)?;
+            let (below, above) = (rest.start..rank, rank..rest.end);
+            let (passed, rest) =
+                if self.direction == Direction::Up { (below, above) } else { (above, below) };
+            present += block.added(passed)?;
+            rests.push(rest);
         }
+        if present == 0 {
+            self.queue.clear();
+            for (index, rest) in rests.into_iter().enumerate() {
+                self.sources[index].rest = rest;
+                self.enqueue(index)?;
+            }
+        }
+        Ok(())
     }
 
     /// If it fails for a missing page, it has changed nothing.
@@ -276,17 +325,20 @@ impl<'a> Cursor<'a> {
         let (leaf_start, leaf_end) =
             (leaf_start.filter(|&key| key > start), leaf_end.filter(|&key| key < end));
         let (start, end) = (leaf_start.unwrap_or(start), leaf_end.unwrap_or(end));
+        self.sources.clear();
         self.sources.reserve(blocks.len());
-        for (age, &block) in blocks.iter().enumerate() {
+        self.queue.reserve(blocks.len());
+        for &block in &blocks {
             let first = block.rank(start)?;
             // Most runs have nothing for a given leaf.
-            if first == block.len() || block.entry(first)?.key >= end {
-                continue;
+            if first < block.len()
+                && let next = block.entry(first)?
+                && next.key < end
+            {
+                let rest = first..block.rank_within(first + 1..block.len(), end)?;
+                self.sources.push(Source { next, block, rest });
+                self.enqueue(self.sources.len() - 1)?;
             }
-            let mut rest = first..block.partition_point(first + 1, |key| key < end)?;
-            let next = block.entry(self.direction.next(&mut rest).expect("it has the first"))?;
-            self.sources.push(Source { next, block, rest, age });
-            self.place_last();
         }
         match (self.direction, leaf_start, leaf_end) {
             (Direction::Up, _, Some(key)) => self.start = owned(key),

@@ -35,7 +35,8 @@ impl Update {
 impl Collection<'_> {
     /// A command on several collections finishes them all before it stores any.
     pub fn finish(self) -> Result<Update> {
-        let (shape, limit) = (self.shape(), self.pages.max_record_bytes());
+        let (shape, limit) =
+            (self.pages.shape().for_change(total(&self.counts), false), self.pages.max_record_bytes());
         let (mut changed_bytes, mut has_long_value) = (0, false);
         for change in &self.changes {
             let entry = entry_of(change);
@@ -46,7 +47,7 @@ impl Collection<'_> {
                 });
             }
             changed_bytes += entry.bytes();
-            has_long_value |= entry.value.len() > shape.short_value_bytes || change.1.old_page.is_some();
+            has_long_value |= shape.is_long(entry) || change.1.old_page.is_some();
         }
         let most_bytes = self.head.block.bytes() + changed_bytes;
         let update = match self.head.paging {
@@ -98,10 +99,6 @@ impl Collection<'_> {
         Ok(Update::of(builder.finish(), copies))
     }
 
-    fn shape(&self) -> Shape {
-        self.pages.shape().for_change(total(&self.counts), self.only_removes())
-    }
-
     /// Leaves the pages, if there are any, as they are.
     #[inline]
     fn in_head(&self, most_bytes: usize) -> Result<Update> {
@@ -147,9 +144,10 @@ impl Collection<'_> {
     }
 
     fn with_pages(&self, tree: Tree<'_>) -> Result<Update> {
-        let shape = self.shape();
+        let frees_room = self.only_removes() && self.pages.is_short_of_room();
+        let shape = self.pages.shape().for_change(total(&self.counts), frees_room);
         let mut writer = Writer::new(tree, self.head.paging)?;
-        let buffer = self.buffer(&mut writer)?;
+        let buffer = self.buffer(&mut writer, &shape)?;
         let mut entries = Block::open(&buffer)?.all().collect::<Result<Vec<_>>>()?;
         let mut root = tree.root()?;
         if buffer.len() > shape.head_buffer_bytes {
@@ -166,24 +164,22 @@ impl Collection<'_> {
     }
 
     /// The head's entries and the changes as one block, with each long value moved to a page.
-    fn buffer(&self, writer: &mut Writer<'_>) -> Result<Vec<u8>> {
-        let short_bytes = self.shape().short_value_bytes;
+    fn buffer(&self, writer: &mut Writer<'_>, shape: &Shape) -> Result<Vec<u8>> {
         let mut changes = Vec::with_capacity(self.changes.len());
         for (change, page) in self.changes.iter().map(|change| (entry_of(change), change.1.old_page)) {
             match page {
                 // The entry that names the page can stay as it is.
-                Some(page) if change.value.len() > short_bytes => {
-                    writer.replace(page, change.value.to_vec())?
-                }
+                Some(page) if shape.is_long(change) => writer.replace(page, change.value.to_vec())?,
                 _ => {
                     page.inspect(|&page| writer.free(page));
                     changes.push(change);
                 }
             }
         }
-        let (old, mut builder) = (self.head.block, Builder::after(Vec::new()));
+        let (old, mut builder) =
+            (self.head.block, Builder::after(Vec::with_capacity(2 * shape.head_buffer_bytes)));
         let mut push = |entry: Entry<'_>| {
-            if entry.value.len() <= short_bytes {
+            if !shape.is_long(entry) {
                 builder.push(entry);
             } else {
                 let mut number = Vec::new();

@@ -1,5 +1,7 @@
 //! What a node's parent knows of it. That is enough to add changes to its buffer without reading it.
 
+use std::iter;
+
 use smallvec::SmallVec;
 
 use crate::{Error, Result, varint};
@@ -18,27 +20,49 @@ pub struct Link {
     pub page: u32,
     pub capacity_bytes: u32,
     pub buffered_bytes: u32,
-    /// The pages of its buffer, newest first.
-    pub runs: SmallVec<[u32; 40]>,
+    pub runs: Runs,
+}
+
+/// The pages of a buffer, newest first. They stay as they are stored, since a lookup needs only one or two.
+#[derive(Clone, Debug, Default)]
+pub struct Runs(SmallVec<[u8; 96]>);
+
+impl Runs {
+    /// A number that is damaged names no page.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = u32> {
+        let mut rest = &self.0[..];
+        iter::from_fn(move || {
+            (!rest.is_empty())
+                .then(|| varint::take(&mut rest).inspect_err(|_| rest = &[]).unwrap_or(u32::MAX))
+        })
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.0.iter().filter(|&&byte| byte < 0x80).count()
+    }
+
+    pub fn add(&mut self, newest: u32) {
+        let length = varint::length(newest);
+        let byte = |index| (newest >> (7 * index)) as u8 & 0x7f | u8::from(index + 1 < length) << 7;
+        self.0.insert_many(0, (0..length).map(byte));
+    }
 }
 
 impl Link {
     #[inline]
     pub fn decode(mut bytes: &[u8]) -> Result<Link> {
         let rest = &mut bytes;
-        let mut link = Link {
+        Ok(Link {
             count: varint::take(rest)?,
             merged_count: varint::take(rest)?,
             entry_bytes: varint::take(rest)?,
             page: varint::take(rest)?,
             capacity_bytes: varint::take(rest)?,
             buffered_bytes: varint::take(rest)?,
-            runs: SmallVec::new(),
-        };
-        while !rest.is_empty() {
-            link.runs.push(varint::take(rest)?);
-        }
-        Ok(link)
+            runs: Runs(SmallVec::from_slice(rest)),
+        })
     }
 
     #[inline]
@@ -55,7 +79,8 @@ impl Link {
             self.capacity_bytes,
             self.buffered_bytes,
         ];
-        fields.iter().chain(&self.runs).for_each(|&field| varint::put(out, field));
+        fields.into_iter().for_each(|field| varint::put(out, field));
+        out.extend_from_slice(&self.runs.0);
     }
 }
 
@@ -78,7 +103,8 @@ impl Root {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut out = vec![self.height];
+        let mut out = Vec::with_capacity(size_of::<Root>());
+        out.push(self.height);
         self.link.encode(&mut out);
         out
     }

@@ -130,16 +130,18 @@ impl<'a> Merger<'a, '_> {
         if changes.is_empty() {
             return Ok(());
         }
-        let newest =
-            link.runs.first().map(|&newest| Run::open(self.writer.tree.page(newest)?)).transpose()?;
+        let page = link.runs.iter().next();
+        let newest = page.map(|page| Run::open(self.writer.tree.page(page)?)).transpose()?;
         // Runs are kept few by keeping them long, since a walk reads all.
         let bytes = link.buffered_bytes as usize + bytes_of(changes) / 2;
-        if let Some(run) = newest.filter(|_| bytes < link.runs.len().saturating_mul(self.shape.run_bytes)) {
+        if let Some((page, run)) =
+            page.zip(newest).filter(|_| bytes < link.runs.len().saturating_mul(self.shape.run_bytes))
+        {
             let longer = Run::encode(&combine([run.block()?], changes)?, run.older_directory()?);
-            self.writer.replace(link.runs[0], longer)?;
+            self.writer.replace(page, longer)?;
         } else {
             let run = Run::encode(changes, newest.map_or(&[], |run| run.directory));
-            link.runs.insert(0, self.writer.add(run)?);
+            link.runs.add(self.writer.add(run)?);
         }
         link.count = count_after(link, changes)?;
         link.buffered_bytes = link.buffered_bytes.saturating_add(bytes_of(changes) as u32);
@@ -153,7 +155,7 @@ impl<'a> Merger<'a, '_> {
             blocks.push(run);
             Ok(())
         })?;
-        link.runs.iter().chain([&link.page]).for_each(|&page| self.writer.free(page));
+        link.runs.iter().chain([link.page]).for_each(|page| self.writer.free(page));
         if height > 0 {
             return self.deal(node, height - 1, &combine(blocks.into_iter().rev(), changes)?);
         }
@@ -187,8 +189,8 @@ impl<'a> Merger<'a, '_> {
                 if is_merged(index, *urge) {
                     misses.note(tree.open(link, |_| Ok(()))).map(drop)
                 } else {
-                    let newest = link.runs.first().filter(|_| !share.is_empty());
-                    newest.map_or(Ok(()), |&run| misses.note(tree.page(run)).map(drop))
+                    let newest = link.runs.iter().next().filter(|_| !share.is_empty());
+                    newest.map_or(Ok(()), |run| misses.note(tree.page(run)).map(drop))
                 }
             })
         })?;
@@ -336,7 +338,8 @@ fn separator<'a>(before: Key<'_>, key: Key<'a>) -> Key<'a> {
 }
 
 fn encode_branch(children: &[Child<'_>]) -> Vec<u8> {
-    let (mut builder, mut value) = (Builder::after(Vec::new()), Vec::new());
+    let (mut builder, mut value) =
+        (Builder::after(Vec::with_capacity(4 * LINK_BYTES * children.len())), Vec::new());
     for (index, child) in children.iter().enumerate() {
         value.clear();
         child.link.encode(&mut value);

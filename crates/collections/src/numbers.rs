@@ -22,7 +22,10 @@ pub struct FreeList {
 
 impl FreeList {
     pub fn decode(mut bytes: &[u8]) -> Result<FreeList> {
-        let mut list = FreeList { next: varint::take(&mut bytes)?.checked_sub(1), numbers: Vec::new() };
+        let mut list = FreeList {
+            next: varint::take(&mut bytes)?.checked_sub(1),
+            numbers: Vec::with_capacity(bytes.len()),
+        };
         let mut number = 0_u32;
         while !bytes.is_empty() {
             number = number.checked_add(varint::take(&mut bytes)?).ok_or(Error::Damaged)?;
@@ -32,7 +35,7 @@ impl FreeList {
     }
 
     fn encode(mut self) -> Vec<u8> {
-        let (mut out, mut last) = (Vec::new(), 0);
+        let (mut out, mut last) = (Vec::with_capacity(4 + 2 * self.numbers.len()), 0);
         varint::put(&mut out, self.next.map_or(0, |next| next.wrapping_add(1)));
         self.numbers.sort_unstable();
         for number in self.numbers {

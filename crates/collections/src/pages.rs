@@ -61,6 +61,9 @@ pub trait Pages {
     fn shape(&self) -> &Shape {
         &Shape::STANDARD
     }
+    fn is_short_of_room(&self) -> bool {
+        false
+    }
 }
 
 /// A store without pages, in which a collection is only ever a head.

@@ -23,7 +23,7 @@ impl Collection<'_> {
     fn rank_among_all(&self, key: Key<'_>) -> Result<i64> {
         self.pages.work(key.bytes.len())?;
         let tree = self.tree();
-        let added_by = |block: Block<'_>| block.added(block.rank(key)?);
+        let added_by = |block: Block<'_>| block.added(0..block.rank(key)?);
         let changes = self.changes.range(..owned(key));
         let mut rank: i64 = changes.map(|change| entry_of(change).effect.added()).sum();
         rank += match self.head.paging {

@@ -1,5 +1,7 @@
 //! The sizes at which a collection is split and merged.
 
+use crate::block::Entry;
+
 /// None of this is stored, and a collection that was written with one shape can be used with any other.
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
@@ -9,6 +11,8 @@ pub struct Shape {
     pub most_inline_bytes: usize,
     /// A longer value has a page to itself. At least 64.
     pub short_value_bytes: usize,
+    /// The same for a value that replaces another, and so is likely to be replaced again.
+    pub short_replacement_bytes: usize,
     /// Changes wait in the head until there are more than this.
     pub head_buffer_bytes: usize,
     /// A node's newest run is written again with the next changes, until it is about this long.
@@ -24,8 +28,6 @@ pub struct Shape {
     pub most_buffer_bytes: usize,
     /// With more entries than this, a change may write more so that there are fewer pages.
     pub many_entries: usize,
-    /// T9: a change that only removes is then buffered as little as it can be.
-    pub is_short_of_room: bool,
 }
 
 impl Shape {
@@ -34,6 +36,7 @@ impl Shape {
         inline_bytes: 800,
         most_inline_bytes: 8 << 10,
         short_value_bytes: 160,
+        short_replacement_bytes: 80,
         head_buffer_bytes: 320,
         run_bytes: 416,
         leaf_bytes: 8 << 10,
@@ -43,16 +46,14 @@ impl Shape {
         least_branch_buffer_bytes: 2 << 10,
         most_buffer_bytes: 64 << 10,
         many_entries: 128 << 10,
-        is_short_of_room: false,
     };
-
-    pub const SHORT_OF_ROOM: Shape = Shape { is_short_of_room: true, ..Shape::STANDARD };
 
     /// For tests: a few dozen members make a tree of several levels.
     pub const TINY: Shape = Shape {
         inline_bytes: 64,
         most_inline_bytes: 128,
-        short_value_bytes: 64,
+        short_value_bytes: 80,
+        short_replacement_bytes: 64,
         head_buffer_bytes: 40,
         run_bytes: 32,
         leaf_bytes: 96,
@@ -62,21 +63,28 @@ impl Shape {
         least_branch_buffer_bytes: 64,
         most_buffer_bytes: 512,
         many_entries: 256,
-        is_short_of_room: false,
     };
 
-    /// For one change of a collection that then has this many entries.
+    /// For one change of a collection that then has this many entries. T9: one that `frees_room` is buffered as little as it can be.
     #[inline]
-    pub(crate) fn for_change(&self, entries: u64, only_removes: bool) -> Shape {
+    pub(crate) fn for_change(&self, entries: u64, frees_room: bool) -> Shape {
         let factor = if entries > self.many_entries as u64 { 4 } else { 1 };
-        let buffers = usize::from(!(self.is_short_of_room && only_removes));
+        let buffers = usize::from(!frees_room);
         Shape {
             run_bytes: self.run_bytes * factor,
             short_value_bytes: self.short_value_bytes * factor,
+            short_replacement_bytes: self.short_replacement_bytes * factor,
             leaf_buffer_bytes: self.leaf_buffer_bytes * buffers,
             child_buffer_bytes: self.child_buffer_bytes * buffers,
             ..*self
         }
+    }
+
+    /// Whether the entry's value gets a page to itself.
+    #[inline]
+    pub(crate) fn is_long(&self, entry: Entry<'_>) -> bool {
+        entry.value.len()
+            > if entry.effect.was_present() { self.short_replacement_bytes } else { self.short_value_bytes }
     }
 
     /// The capacity of a branch whose last merge reached this many children.

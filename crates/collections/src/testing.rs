@@ -10,6 +10,7 @@ use crate::{Error, PageId, Pages, Result, Shape};
 
 pub struct MemoryPages {
     pub shape: Shape,
+    pub is_short_of_room: bool,
     pub max_record_bytes: usize,
     /// With whether each is loaded.
     pub stored: FxHashMap<PageId, (Bytes, Cell<bool>)>,
@@ -28,6 +29,7 @@ impl MemoryPages {
     pub fn new(shape: Shape) -> MemoryPages {
         MemoryPages {
             shape,
+            is_short_of_room: false,
             max_record_bytes: 4 << 20,
             stored: FxHashMap::default(),
             can_wait: false,
@@ -105,5 +107,9 @@ impl Pages for MemoryPages {
 
     fn shape(&self) -> &Shape {
         &self.shape
+    }
+
+    fn is_short_of_room(&self) -> bool {
+        self.is_short_of_room
     }
 }

@@ -41,11 +41,10 @@ impl<'a> Span<'a> {
 /// The child that holds `key`, or going down, the keys just before it.
 #[inline]
 pub fn child_for(branch: &Block<'_>, key: Key<'_>, direction: Direction) -> Result<usize> {
-    let after = match direction {
-        Direction::Up => branch.partition_point(1, |start| start <= key),
-        Direction::Down => branch.partition_point(1, |start| start < key),
-    };
-    Ok(after? - 1)
+    let next = branch.rank_within(1..branch.len(), key)?;
+    let starts_next =
+        direction == Direction::Up && next < branch.len() && branch.entry(next)?.key.cmp(&key).is_eq();
+    Ok(next - usize::from(!starts_next))
 }
 
 #[inline]
@@ -65,19 +64,38 @@ impl<'a> Tree<'a> {
 
     #[inline]
     pub fn page(&self, number: u32) -> Result<&'a [u8]> {
-        self.page_among(number, &[], number)
+        self.page_among(number, None)
     }
 
-    /// If it is missing, the others are asked for too.
+    /// If it is missing, all the link's pages are asked for too.
     #[inline]
-    fn page_among(&self, number: u32, others: &[u32], last: u32) -> Result<&'a [u8]> {
-        let ask = |number| self.pages.page(PageId { collection: self.collection, number });
+    fn page_among(&self, number: u32, link: Option<&Link>) -> Result<&'a [u8]> {
+        match self.ask(number) {
+            Err(Error::Missing) => self.missing_page(number, link),
+            page => page,
+        }
+    }
+
+    #[inline]
+    fn ask(&self, number: u32) -> Result<&'a [u8]> {
+        self.pages.page(PageId { collection: self.collection, number })
+    }
+
+    #[cold]
+    fn missing_page(&self, number: u32, link: Option<&Link>) -> Result<&'a [u8]> {
         loop {
-            match ask(number) {
-                Err(Error::Missing) => others.iter().chain([&last]).for_each(|&other| _ = ask(other)),
+            link.iter()
+                .flat_map(|link| link.runs.iter().chain([link.page]))
+                .for_each(|other| _ = self.ask(other));
+            if self.is_patient {
+                self.pages.wait()?
+            } else {
+                return Err(Error::Missing);
+            }
+            match self.ask(number) {
+                Err(Error::Missing) => {}
                 page => return page,
             }
-            if self.is_patient { self.pages.wait()? } else { return Err(Error::Missing) }
         }
     }
 
@@ -91,7 +109,7 @@ impl<'a> Tree<'a> {
     #[inline]
     pub fn open(&self, link: &Link, mut show: impl FnMut(Block<'a>) -> Result<()>) -> Result<Block<'a>> {
         self.pages.search(1 + link.runs.len())?;
-        for &run in &link.runs {
+        for run in link.runs.iter() {
             show(self.run(link, run)?.block()?)?;
         }
         self.node(link)
@@ -99,13 +117,13 @@ impl<'a> Tree<'a> {
 
     #[inline]
     fn run(&self, link: &Link, number: u32) -> Result<Run<'a>> {
-        Run::open(self.page_among(number, &link.runs, link.page)?)
+        Run::open(self.page_among(number, Some(link))?)
     }
 
     /// Without its buffer.
     #[inline]
     pub fn node(&self, link: &Link) -> Result<Block<'a>> {
-        let node = Block::open(self.page_among(link.page, &link.runs, link.page)?)?;
+        let node = Block::open(self.page_among(link.page, Some(link))?)?;
         if node.len() == 0 { Err(Error::Damaged) } else { Ok(node) }
     }
 
@@ -126,14 +144,20 @@ impl<'a> Tree<'a> {
 
     #[inline]
     fn find_buffered(&self, link: &Link, key: Key<'_>) -> Result<Option<Entry<'a>>> {
-        let Some(&newest) = link.runs.first().filter(|_| key.map == PRINTED_MAP) else {
+        let Some(newest) = link.runs.iter().next().filter(|_| key.map == PRINTED_MAP) else {
             self.pages.search(1 + link.runs.len())?;
-            let find = |&run| Ok(self.run(link, run)?.block()?.find(key)?.1);
+            let find = |run| Ok(self.run(link, run)?.block()?.find(key)?.1);
             return link.runs.iter().find_map(|run| find(run).transpose()).transpose();
         };
         self.pages.search(PAGES_OF_A_LOOKUP)?;
-        self.run(link, newest)?.find(key.bytes, |age, index| {
-            let entry = self.run(link, *link.runs.get(age).ok_or(Error::Damaged)?)?.entry(index)?;
+        let newest = self.run(link, newest)?;
+        newest.find(key.bytes, |age, index| {
+            let run = if age == 0 {
+                newest
+            } else {
+                self.run(link, link.runs.iter().nth(age).ok_or(Error::Damaged)?)?
+            };
+            let entry = run.entry(index)?;
             Ok((entry.key == key).then_some(entry))
         })
     }

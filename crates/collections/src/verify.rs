@@ -163,20 +163,20 @@ impl Verification {
         let (mut blocks, mut directory, mut count) = (Vec::new(), Vec::new(), 0);
         let node = tree.open(link, |run| {
             varint::put_slice(&mut directory, &Vec::from_iter(prints_of(&sorted(run, span)?)));
-            count += run.added(run.len())?;
+            count += run.added(0..run.len())?;
             blocks.push(run);
             Ok(())
         })?;
-        if let Some(&newest) = link.runs.first() {
+        if let Some(newest) = link.runs.iter().next() {
             require(Run::open(tree.page(newest)?)?.directory == directory)?;
         }
-        link.runs.iter().chain([&link.page]).try_for_each(|&page| self.claim(tree, page).map(drop))?;
+        link.runs.iter().chain([link.page]).try_for_each(|page| self.claim(tree, page).map(drop))?;
         self.census.most_runs = self.census.most_runs.max(link.runs.len());
         blocks.extend((*height == 0).then_some(node));
         let entries = combine(blocks.into_iter().rev(), &above)?;
         if *height == 0 {
             let keys = sorted(node, span)?.len();
-            require(node.added(keys)? == keys as i64 && count + keys as i64 == link.count.into())?;
+            require(node.added(0..keys)? == keys as i64 && count + keys as i64 == link.count.into())?;
             return self.count(&entries);
         }
         let mut entries = &entries[..];

@@ -83,10 +83,20 @@ impl Lengthy {
         let states = (0..call.key_count())
             .map(|key| by_name.entry(call.key(key)).or_insert_with(|| state(first + key)).clone())
             .collect();
-        let (call, max_value_bytes, shape) = (call.clone(), keys.max_value_bytes(), *keys.pages().shape());
+        let (call, max_value_bytes, shape, is_short_of_room) =
+            (call.clone(), keys.max_value_bytes(), *keys.pages().shape(), keys.pages().is_short_of_room());
         let handler = Coroutine::with_stack(DefaultStack::new(STACK_BYTES)?, move |yielder, _| {
             let (pages, changes) = Default::default();
-            let mut keys = Detached { yielder, states, pages, changes, max_value_bytes, shape, random };
+            let mut keys = Detached {
+                yielder,
+                states,
+                pages,
+                changes,
+                max_value_bytes,
+                shape,
+                is_short_of_room,
+                random,
+            };
             let (mut reply, pause) =
                 (BytesMut::new(), |bytes| yielder.suspend(Question::Pause(bytes)).number().is_some());
             let mut scope = Scope::new(&mut keys, 0);
@@ -165,6 +175,7 @@ struct Detached<'a> {
     changes: Vec<(usize, Change)>,
     max_value_bytes: usize,
     shape: Shape,
+    is_short_of_room: bool,
     random: u64,
 }
 
@@ -202,6 +213,10 @@ impl Pages for Detached<'_> {
 
     fn shape(&self) -> &Shape {
         &self.shape
+    }
+
+    fn is_short_of_room(&self) -> bool {
+        self.is_short_of_room
     }
 }
 

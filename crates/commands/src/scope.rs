@@ -211,6 +211,10 @@ impl Pages for Scope<'_> {
     fn shape(&self) -> &Shape {
         self.keys.pages().shape()
     }
+
+    fn is_short_of_room(&self) -> bool {
+        self.keys.pages().is_short_of_room()
+    }
 }
 
 /// The strings that end a reply, by the operation's numbers for their keys. They can be written one at a time.

@@ -1,7 +1,7 @@
 //! The store's keys and pages, as commands see them.
 
 use bytes::{Bytes, BytesMut};
-use tenure_collections::{Error, PageId, Pages, Shape, Update};
+use tenure_collections::{Error, PageId, Pages, Update};
 use tenure_commands::{Entry, Keyspace, Messenger, may_have_field_deadlines};
 use tenure_host::hooks;
 use tenure_store::Keys;
@@ -109,7 +109,7 @@ impl Pages for StoreKeys<'_, '_> {
         Some(self.keys.new_collection())
     }
 
-    fn shape(&self) -> &Shape {
-        if self.keys.is_short_of_room() { &Shape::SHORT_OF_ROOM } else { &Shape::STANDARD }
+    fn is_short_of_room(&self) -> bool {
+        self.keys.is_short_of_room()
     }
 }

@@ -53,6 +53,7 @@ fn field<'a>(shape: &'a mut Shape, name: &str) -> &'a mut usize {
     match name {
         "inline_bytes" => &mut shape.inline_bytes,
         "short_value_bytes" => &mut shape.short_value_bytes,
+        "short_replacement_bytes" => &mut shape.short_replacement_bytes,
         "head_buffer_bytes" => &mut shape.head_buffer_bytes,
         "run_bytes" => &mut shape.run_bytes,
         "many_entries" => &mut shape.many_entries,

@@ -86,7 +86,8 @@ fn room_and_page_numbers_are_given_back() {
 #[test]
 fn removals_need_little_room_where_it_is_short() {
     let key = |number: u32| scattered(format!("{number:0>36}").as_bytes());
-    let mut stored = Stored::new(Shape::SHORT_OF_ROOM);
+    let mut stored = Stored::new(Shape::STANDARD);
+    stored.pages.is_short_of_room = true;
     stored.run(|collection| (0..200_000).try_for_each(|number| collection.put_new(0, &key(number), b"")));
     let bytes = |stored: &Stored| stored.pages.stored.values().map(|(page, _)| page.len()).sum::<usize>();
     let (before, mut most, mut most_written) = (bytes(&stored), 0, 0);

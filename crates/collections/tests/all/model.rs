@@ -29,7 +29,7 @@ fn compare(shape: Shape, seed: u64, keys: u32, commands: usize) -> (u8, usize) {
             let (calls, had_pages): (Vec<_>, _) = (calls.collect(), extent_of(&stored.head).is_some());
             if dice.random_bool(0.2) {
                 stored.pages.can_wait = dice.random();
-                stored.pages.shape.is_short_of_room = dice.random_bool(0.2);
+                stored.pages.is_short_of_room = dice.random_bool(0.2);
                 let share = dice.random();
                 stored.pages.evict(|_| dice.random_bool(share));
             }

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tenure_cache::Values;
 use tenure_collections::{Error, PageId};
-use tenure_host::hooks;
+use tenure_host::{hooks, prefetch};
 use tenure_partition::{Key, KeyHash};
 
 pub(crate) use self::marks::{Replaced, extent_in};
@@ -31,6 +31,9 @@ use crate::flight::Flight;
 use crate::ownership::Ownership;
 use crate::stats::count;
 use crate::{Keys, Operation};
+
+/// A search begins at a page's end. This is all of a run, or the ends of a leaf's entries.
+const PREFETCHED_BYTES: usize = 640;
 
 /// The hidden keys that a costly job has loaded.
 pub(crate) type Pinned = FxHashMap<Key, Option<Bytes>>;
@@ -99,6 +102,7 @@ impl<O: Operation> FindPage for Shelf<'_, O> {
         }
         let cached = self.values.peek(self.ownership.number, hash.full, &key);
         let cached = cached.filter(|_| !hooks::provoke("store: miss a cached page"))?;
+        prefetch(&cached.value[cached.value.len().saturating_sub(PREFETCHED_BYTES)..]);
         shared.page_hits.borrow_mut().push((hash, key));
         Some(Page::Cached(cached.value))
     }

@@ -85,10 +85,12 @@ impl<'a> SortedSet<'a> {
     pub fn put(&mut self, member: &[u8], old: Option<f64>, score: f64) -> Outcome {
         match old {
             Some(old) if old == score => return Ok(()),
-            Some(old) => self.remove((old, member))?,
-            None => {}
+            Some(old) => {
+                self.0.replace_present(MEMBERS, &scattered(member), &encode_score(score))?;
+                self.0.remove_present(ORDER, &ordered(old, member))?;
+            }
+            None => self.0.put_new(MEMBERS, &scattered(member), &encode_score(score))?,
         }
-        self.0.put_new(MEMBERS, &scattered(member), &encode_score(score))?;
         Ok(self.0.put_new(ORDER, &ordered(score, member), &[])?)
     }
 
