@@ -15,6 +15,15 @@ const SHOWN_KEY_BYTES: usize = 128;
 /// Below this many requests a second, reads of a key seldom wait together, so sharing would not pay.
 const SHARING_RATE: u32 = 2000;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Use {
+    Read,
+    /// Its connection has nothing else under way, so a relay would spare the owner its system calls.
+    LoneWrite,
+    /// A relay would spare the owner nothing, so the control plane is not told of it.
+    BatchedWrite,
+}
+
 #[derive(Clone, Default)]
 pub struct HotKey {
     /// Cut short if it is long.
@@ -72,9 +81,14 @@ pub struct Heat {
 impl Heat {
     #[inline]
     pub fn count(&self, slot: u16, key: &[u8], is_read: bool) {
+        self.count_as(slot, key, if is_read { Use::Read } else { Use::BatchedWrite });
+    }
+
+    #[inline]
+    pub fn count_as(&self, slot: u16, key: &[u8], used: Use) {
         match self.until_sample.get().checked_sub(1) {
             Some(left) => self.until_sample.set(left),
-            None => self.sample(slot, key, is_read),
+            None => self.sample(slot, key, used),
         }
     }
 
@@ -111,16 +125,18 @@ impl Heat {
     }
 
     #[cold]
-    fn sample(&self, slot: u16, key: &[u8], is_read: bool) {
+    fn sample(&self, slot: u16, key: &[u8], used: Use) {
         // Gaps vary, or a client that repeats a pattern could always have the same request sampled.
         self.until_sample.set(random_below(u64::from(2 * SAMPLE_EVERY - 1)) as u32);
         let mut tally = self.tally.borrow_mut();
         self.turn_window(&mut tally);
-        let unreported = tally.unreported.entry(slot).or_default();
-        *unreported = unreported.saturating_add(SAMPLE_EVERY);
+        if used != Use::BatchedWrite {
+            let unreported = tally.unreported.entry(slot).or_default();
+            *unreported = unreported.saturating_add(SAMPLE_EVERY);
+        }
         *tally.slots.entry(slot).or_default() += 1;
         let place = place_of(&mut tally.keys, slot, &key[..key.len().min(SHOWN_KEY_BYTES)]);
-        *(if is_read { &mut place.reads } else { &mut place.writes }) += 1;
+        *(if used == Use::Read { &mut place.reads } else { &mut place.writes }) += 1;
     }
 
     fn turn_window(&self, tally: &mut Tally) {

@@ -78,6 +78,7 @@ pub struct Routes {
     /// By partition, with places in `nodes`. `None` while no node stands ready to take it.
     pub placements: Vec<Option<Placement<u16>>>,
     /// The live nodes over which each hot slot's clients are spread. The owner may be one.
+    /// S41: a node is named again, right after itself, each time that its weight is halved.
     pub relays: BTreeMap<u16, Vec<NodeId>>,
     pub lister: Option<Lister>,
     /// Any node at one of these lists all keys, now and later.

@@ -43,6 +43,7 @@ pub struct Placement {
 }
 
 pub type Workers = BTreeMap<CellId, Rc<Worker>>;
+/// S41: a node is named again, right after itself, each time that its weight is halved.
 pub type Relays = BTreeMap<u16, Vec<NodeId>>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -20,6 +20,7 @@ mod publisher;
 mod reachability;
 mod relays;
 mod seniority;
+mod shedding;
 mod slowness;
 mod strain;
 mod survey;

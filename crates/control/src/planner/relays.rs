@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use tenure_host::{Instant, hooks};
 
-use crate::board::report::{LEAST_HOT_RATE, Report};
+use super::shedding::{Burden, Shedding};
+use crate::board::report::{LEAST_HOT_RATE, Limit, Report};
 use crate::plan::{Relays, Workers};
 use crate::worker::{CellId, Identity, NodeId, ProcessId, State};
 
@@ -38,8 +39,9 @@ const MOST_HOT_SLOTS: usize = 16;
 type Candidates<'a> = BTreeMap<NodeId, (&'a Identity, f64)>;
 
 struct HotSlot {
-    /// In order of addition.
+    /// Each may pass clients to those after it.
     relays: Vec<NodeId>,
+    shedding: Shedding,
     rate: f64,
     /// When it last needed most of its relays, or was last warm and coped with. Before either, when it turned hot.
     hot_at: Instant,
@@ -64,7 +66,7 @@ impl HotSlots {
         self.slots
             .iter()
             .filter(|(_, hot)| !hot.relays.is_empty())
-            .map(|(&slot, hot)| (slot, hot.relays.clone()))
+            .map(|(&slot, hot)| (slot, hot.planned()))
             .collect()
     }
 
@@ -133,13 +135,21 @@ impl HotSlots {
             hot.rate = rate;
             hot.note_strain(is_strained, now);
             let Some(wanted) = hot.relays_wanted(mean, now) else { continue };
-            let before = hot.relays.clone();
+            let before = hot.planned();
             let cut_off =
                 reports.clone().filter(|(_, it)| owner.is_some_and(|owner| it.reach.may_miss(owner.process)));
             hot.resize(wanted, owner, &cut_off.map(|(_, it)| it.identity.process).collect(), &mut loads, now);
-            if hot.relays != before {
-                let (rate, relays) = (rate as u64, hot.relays.len());
-                tracing::info!(slot, rate, relays, "a hot slot's relays changed");
+            let burden = |node| {
+                let report = reports.clone().find(|(_, it)| it.identity.node == node)?.1;
+                let rate = report.busy_slots.iter().find(|busy| busy.0 == slot)?.1.into();
+                Some(Burden { rate, is_pressed: report.effort.limit != Limit::None })
+            };
+            let burdens =
+                BTreeMap::from_iter(hot.relays.iter().map(|&node| (node, burden(node).unwrap_or_default())));
+            hot.shedding.revise(&mut hot.relays, |node| burdens[&node], now);
+            if hot.planned() != before {
+                let (rate, relays, halvings) = (rate as u64, hot.relays.len(), hot.shedding.halved.len());
+                tracing::info!(slot, rate, relays, halvings, "a hot slot's relays changed");
             }
             if hot.relays.is_empty() {
                 self.slots.remove(&slot);
@@ -183,8 +193,17 @@ fn hot_rate(mean: f64) -> f64 {
 }
 
 impl HotSlot {
-    fn new(relays: Vec<NodeId>, now: Instant) -> HotSlot {
-        HotSlot { relays, rate: 0.0, hot_at: now, coped_with: 0.0, strain: (false, now) }
+    fn new(mut relays: Vec<NodeId>, now: Instant) -> HotSlot {
+        let mut shedding = Shedding::default();
+        shedding.halved.extend(relays.chunk_by(NodeId::eq).flat_map(|mentions| &mentions[1..]));
+        relays.dedup();
+        HotSlot { relays, shedding, rate: 0.0, hot_at: now, coped_with: 0.0, strain: (false, now) }
+    }
+
+    /// As [`Relays`] has them.
+    fn planned(&self) -> Vec<NodeId> {
+        let mentions = |relay| self.shedding.halved.iter().filter(move |&node| node == relay).chain([relay]);
+        self.relays.iter().flat_map(mentions).copied().collect()
     }
 
     fn note_strain(&mut self, is_strained: bool, now: Instant) {
@@ -338,6 +357,12 @@ mod tests {
     fn a_relay_that_inherits_the_slot_stops_relaying() {
         let mut hot = HotSlots::new(&[(SLOT, [2, 0, 1].map(NodeId).to_vec())].into(), Instant(0));
         assert_eq!(relays_after(&mut hot, &[0, 1, 2, 3], 1_000_000, 0), [2, 1, 3]);
+    }
+
+    #[test]
+    fn a_new_planner_keeps_the_weights() {
+        let mut hot = HotSlots::new(&[(SLOT, [3, 3, 3, 1, 1, 2].map(NodeId).to_vec())].into(), Instant(0));
+        assert_eq!(relays_after(&mut hot, &[0, 1, 2, 3], 1_000_000, 0), [3, 3, 3, 1, 1, 2]);
     }
 
     #[test]

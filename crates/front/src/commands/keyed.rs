@@ -10,6 +10,7 @@ use super::common::{Replied, cross_slot};
 use super::pipelines;
 use crate::channel::can_share;
 use crate::client::{BEHIND_A_REFUSAL, Connection, EVERY_SLOT, Port, Quirk, Ticket};
+use crate::heat::Use;
 use crate::operation::{Operation, Origin};
 use crate::replies::refuse;
 use crate::routing::moved;
@@ -45,6 +46,11 @@ fn take_on(front: &Rc<Front>, connection: &Rc<Connection>, slot: u16, request_by
     };
     pipelines::note(connection, slot, &work);
     let access = work.access();
+    let used = match access {
+        Access::Read => Use::Read,
+        _ if connection.is_alone() => Use::LoneWrite,
+        _ => Use::BatchedWrite,
+    };
     let request_bytes = request_bytes + work.bookkeeping_bytes();
     let ticket = connection.reserve(request_bytes, access != Access::Overwrite);
     if let Some(refusal) = refusal(front, connection, slot, ticket, &work) {
@@ -55,7 +61,7 @@ fn take_on(front: &Rc<Front>, connection: &Rc<Connection>, slot: u16, request_by
         let first_awaited = connection.output.borrow().first_awaited();
         connection.overtaking.borrow_mut().note_taken(ticket, slot, access != Access::Read, first_awaited);
         connection.burst.note_admitted(slot, access != Access::Read);
-        front.heat.count(slot, work.key(0), access == Access::Read);
+        front.heat.count_as(slot, work.key(0), used);
     }
     let protocol = connection.session.borrow().protocol;
     let (order, origin) =

@@ -240,7 +240,8 @@ pub async fn hot(front: &Rc<Front>, connection: &Connection, _: &Call) -> Replie
             let route = routes.route(front.layout.partition_of(slot));
             reply.bulk_or_null(route.map(|route| route.owner.address.as_bytes()));
             reply.bulk("relays");
-            let relays: Vec<_> = routes.relays(slot).iter().filter_map(|&relay| routes.node(relay)).collect();
+            let relays: Vec<_> =
+                routes.relays(slot).chunk_by(PartialEq::eq).filter_map(|same| routes.node(same[0])).collect();
             reply.array(relays.len());
             relays.iter().for_each(|relay| reply.bulk(&relay.address));
         }

@@ -87,7 +87,7 @@ fn elsewhere<'a>(
         return (owner.id != me).then_some(&owner.address);
     };
     // A client with several addresses could be passed round for ever. So a relay passes clients only to a
-    // relay that was added after it, which is all that a growing set needs, and never to the owner.
+    // relay that is listed after it, which is all that growing and shedding need, and never to the owner.
     let stays = match relays.iter().position(|&relay| relay == me) {
         Some(mine) if !is_here => chosen <= mine || relays[chosen] == owner.id,
         mine => mine == Some(chosen),
@@ -104,7 +104,11 @@ pub fn relay_for(relays: &[NodeId], slot: u16, client: IpAddr) -> Option<usize> 
         IpAddr::V6(address) => address.to_bits(),
     };
     let seed = mix(mix((client >> 64) as u64 ^ u64::from(slot)) ^ client as u64);
-    (0..relays.len()).max_by_key(|&index| mix(seed ^ relays[index].0 as u64))
+    // A draw is a fraction, and the square of one wins half as often.
+    let halved = |draw: u64, _: &NodeId| (u128::from(draw).pow(2) >> u64::BITS) as u64;
+    let draw = |mentions: &&[NodeId]| mentions[1..].iter().fold(mix(seed ^ mentions[0].0 as u64), halved);
+    let chosen = relays.chunk_by(NodeId::eq).max_by_key(draw)?[0];
+    relays.iter().position(|&relay| relay == chosen)
 }
 
 /// SplitMix64's finaliser. Nodes of every version must agree on it.
@@ -117,6 +121,19 @@ fn mix(mut bits: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_halved_relay_loses_about_half_its_clients_and_no_others_move() {
+        let (whole, mut counts) = (Vec::from_iter((0..10).map(NodeId)), [0; 2]);
+        let halved = [&whole[..1], &whole].concat();
+        for client in (0..10_000_u32).map(|host| IpAddr::from(host.to_be_bytes())) {
+            match [&whole, &halved].map(|relays| relays[relay_for(relays, 99, client).unwrap()].0) {
+                [0, after] => counts[usize::from(after == 0)] += 1,
+                [before, after] => assert_eq!(before, after),
+            }
+        }
+        assert!(counts.iter().all(|count| (400..600).contains(count)), "{counts:?}");
+    }
 
     #[test]
     fn clients_spread_evenly_and_move_only_to_a_new_relay() {

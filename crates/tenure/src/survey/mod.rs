@@ -318,7 +318,11 @@ impl Board {
             slot,
             requests_per_second,
             owner: view.route(pool.partition_of(slot)).map(|route| route.owner.identity.address.clone()),
-            relays: view.relays(slot).iter().filter_map(|&id| Some(view.node(id)?.address.clone())).collect(),
+            relays: view
+                .relays(slot)
+                .chunk_by(PartialEq::eq)
+                .filter_map(|same| Some(view.node(same[0])?.address.clone()))
+                .collect(),
         };
         let mut slots: Vec<HotSlot> = rates.into_iter().map(describe).collect();
         slots.sort_by_key(|slot| std::cmp::Reverse(slot.requests_per_second));
