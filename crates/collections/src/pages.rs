@@ -16,10 +16,9 @@ impl PageId {
     /// The hidden key under which it is stored.
     #[inline]
     pub fn key(&self) -> [u8; 13] {
-        let mut key = [b'p'; 13];
-        key[1..9].copy_from_slice(&self.collection.to_le_bytes());
-        key[9..].copy_from_slice(&self.number.to_le_bytes());
-        key
+        // Made in one piece, since reading a word that was written in several stalls the processor.
+        let key = u128::from(b'p') | u128::from(self.collection) << 8 | u128::from(self.number) << 72;
+        *key.to_le_bytes().first_chunk().expect("it has sixteen")
     }
 
     /// `None` for a hidden key that is no page's.

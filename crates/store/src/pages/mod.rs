@@ -38,6 +38,7 @@ const PREFETCHED_BYTES: usize = 640;
 /// The hidden keys that a costly job has loaded.
 pub(crate) type Pinned = FxHashMap<Key, Option<Bytes>>;
 
+#[inline]
 fn page_key(id: PageId) -> Key {
     Key::from_slice(&id.key())
 }
@@ -60,7 +61,7 @@ impl<'a> From<Option<&'a Bytes>> for Page<'a> {
 
 pub(crate) trait FindPage {
     /// `None` if it must be loaded.
-    fn find(&self, key: Key) -> Option<Page<'_>>;
+    fn find(&self, id: PageId) -> Option<Page<'_>>;
     fn is_short_of_room(&self) -> bool;
     /// The job's random number of this ordinal.
     fn draw(&self, ordinal: u64) -> u64;
@@ -89,21 +90,21 @@ impl<O: Operation> FindPage for Shelf<'_, O> {
         self.ownership.shared.site.hash([salt, serial, ordinal].map(u64::to_le_bytes).as_flattened()).full
     }
 
-    fn find(&self, key: Key) -> Option<Page<'_>> {
-        let shared = &*self.ownership.shared;
+    fn find(&self, id: PageId) -> Option<Page<'_>> {
+        let (shared, key) = (&*self.ownership.shared, id.key());
         let hash = shared.site.hash_in(&key, true);
         let pending = self.pending.filter(|_| !hooks::sabotaged("S19.committed"));
         if let Some(write) =
             pending.and_then(|(staged, flying)| staged.find(hash, &key).or_else(|| flying.find(hash, &key)))
         {
             return Some(write.value.as_ref().map(|value| &value.bytes).into());
-        } else if let Some(pinned) = self.pinned.and_then(|pinned| pinned.get(&key)) {
+        } else if let Some(pinned) = self.pinned.and_then(|pinned| pinned.get(&key[..])) {
             return Some(pinned.as_ref().into());
         }
         let cached = self.values.peek(self.ownership.number, hash.full, &key);
         let cached = cached.filter(|_| !hooks::provoke("store: miss a cached page"))?;
         prefetch(&cached.value[cached.value.len().saturating_sub(PREFETCHED_BYTES)..]);
-        shared.page_hits.borrow_mut().push((hash, key));
+        shared.page_hits.borrow_mut().push((hash, page_key(id)));
         Some(Page::Cached(cached.value))
     }
 }
@@ -179,7 +180,7 @@ impl Keys<'_> {
 
     fn find_page(&self, id: PageId) -> Result<Page<'_>, Error> {
         let own = self.pages.written.get(&id).map(|bytes| bytes.as_ref().into());
-        own.or_else(|| self.shelf.find(page_key(id))).ok_or_else(|| {
+        own.or_else(|| self.shelf.find(id)).ok_or_else(|| {
             self.pages.notes().missed.push(page_key(id));
             Error::Missing
         })
