@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tenure_host::{Instant, now, time_behind, time_busy, time_running};
+use tenure_host::{Instant, hooks, now, time_behind, time_busy, time_running};
 use tenure_pool::{PartitionId, Pool};
 
 use crate::bars::Bars;
@@ -22,10 +22,13 @@ const VISIT: Duration = Duration::from_millis(750);
 const WAIT: Duration = Duration::from_secs(5);
 /// The weight of the newest sample in a running mean. There is one for each report.
 const SMOOTHING: f32 = 0.16;
-/// A partition's load has surged if it has doubled, and grown by this share of its worker's...
-const SURGE_SHARE: f32 = 0.15;
-/// ...and by more requests a second than chance would bring.
-const LEAST_SURGE: f32 = 500.0;
+/// A partition's load has **shifted** if it has grown by half, or halved, beyond what the others have. The change must be this
+/// share of its worker's load...
+const SHIFT_SHARE: f32 = 0.15;
+/// ...and this many standard deviations of a count.
+const SHIFT_DEVIATIONS: f32 = 5.0;
+/// Looking for shifts at each tick must cost little beside the requests, so it takes this many a second for each partition.
+const WORTH_WATCHING: f32 = 100.0;
 /// A slot has flared up if it reaches [`LEAST_HOT_RATE`] within one tick, and this many times its reported rate.
 const FLARE: u32 = 4;
 /// A worker is strained once it is behind with its work for this many microseconds of each second.
@@ -64,14 +67,21 @@ impl Gauge {
         }
     }
 
-    /// A mean would take a second to show a key that has turned popular. The surge began within this sample, so
-    /// the next replaces it too.
-    fn unless_surging(self, worker_per_second: f32) -> Gauge {
-        let least_rise = self.per_second.max(SURGE_SHARE * worker_per_second).max(LEAST_SURGE);
-        match self.latest_per_second - self.per_second > least_rise {
-            true => Gauge { samples: 0, per_second: self.latest_per_second, ..self },
-            false => self,
-        }
+    /// Whether the `next` sample shows a shift. `all` is the worker's rate before that sample, and in it.
+    fn shifts(self, next: Gauge, all: (f32, f32), seconds: f32) -> bool {
+        let (usual, latest) = (self.per_second, next.latest_per_second);
+        // A stall, and the burst after it, strike all partitions alike.
+        let others = (all.1 - latest + 1.0) / (all.0 - usual + 1.0).max(1.0);
+        let (least, most) = (usual * others.min(1.0), usual * others.max(1.0));
+        let change = (latest - most).max(least - latest);
+        self.samples > 0
+            && (latest > 1.5 * most || latest < 0.5 * least)
+            && change > (SHIFT_SHARE * all.0).max(SHIFT_DEVIATIONS * (latest.max(usual) / seconds).sqrt())
+    }
+
+    /// A mean would take a second to show a shift. That began within this sample, so the next replaces it too.
+    fn shifted(self) -> Gauge {
+        Gauge { samples: 0, per_second: self.latest_per_second, ..self }
     }
 }
 
@@ -98,6 +108,9 @@ pub struct Meter {
     running: Gauge,
     delays: Delays,
     gauges: Vec<PartitionGauges>,
+    /// Of all those.
+    usual_rate: f32,
+    is_shifting: bool,
 }
 
 fn pool_bytes(pool: &Pool) -> u64 {
@@ -135,6 +148,8 @@ impl Meter {
             running: Gauge::new(micros_running()),
             delays: Delays::default(),
             gauges,
+            usual_rate: 0.0,
+            is_shifting: false,
         }
     }
 
@@ -150,9 +165,18 @@ impl Meter {
         let latest = holder.take_slot_requests();
         latest.iter().for_each(|&(slot, requests)| *self.slots.entry(slot).or_default() += requests);
         let seconds = std::mem::replace(&mut self.looked_at, now()).elapsed().max(BEAT).as_secs_f32();
-        let is_due = self.sampled_at.elapsed() >= REPORT_PERIOD;
+        let shifts = self.shifts(holder);
+        // The sample after a shift is the first to show all of it.
+        let has_shifted = std::mem::replace(&mut self.is_shifting, !shifts.is_empty());
+        let is_due = self.sampled_at.elapsed() >= REPORT_PERIOD || self.is_shifting || has_shifted;
         if is_due {
-            self.report(shared, holder);
+            self.report(shared, holder, &shifts);
+        }
+        if has_shifted {
+            hooks::probe("control: a partition's load shifted");
+            let report = &mut *shared.heartbeat.report.borrow_mut();
+            report.shifts = report.shifts.wrapping_add(1);
+            shared.has_news.set(true);
         }
         let behind = micros_behind() - std::mem::replace(&mut self.behind_when_looked, micros_behind());
         let report = &mut *shared.heartbeat.report.borrow_mut();
@@ -165,24 +189,42 @@ impl Meter {
         is_due
     }
 
-    fn report(&mut self, shared: &Shared, holder: &impl Holder) {
+    /// M10: the partitions whose load has shifted since the last report.
+    fn shifts(&self, holder: &impl Holder) -> Vec<PartitionId> {
+        let (gauges, since) = (&self.gauges, self.sampled_at.elapsed());
+        if since < BEAT / 2 || since < REPORT_PERIOD && self.usual_rate < WORTH_WATCHING * gauges.len() as f32
+        {
+            return Vec::new();
+        }
+        let seconds = since.as_secs_f32();
+        let next = Vec::from_iter(
+            gauges.iter().map(|it| it.requests.sample(holder.requests(it.partition), seconds)),
+        );
+        let all = (self.usual_rate, next.iter().map(|it| it.latest_per_second).sum());
+        let shifted =
+            gauges.iter().zip(next).filter(|(last, next)| last.requests.shifts(*next, all, seconds));
+        shifted.map(|(last, _)| last.partition).collect()
+    }
+
+    fn report(&mut self, shared: &Shared, holder: &impl Holder, shifts: &[PartitionId]) {
         let (slots, gauges) = (std::mem::take(&mut self.slots), &self.gauges);
         let seconds = std::mem::replace(&mut self.sampled_at, now()).elapsed().as_secs_f32();
-        let usual = gauges.iter().map(|last| last.requests.per_second).sum();
         let mut held = holder.held();
         held.sort_unstable();
         let sample = |partition| {
             let (requests, pool_work) = (holder.requests(partition), holder.pool_work(partition));
             let (requests, pool_work) = match gauges.binary_search_by_key(&partition, |last| last.partition) {
                 Ok(index) => (
-                    gauges[index].requests.sample(requests, seconds).unless_surging(usual),
+                    gauges[index].requests.sample(requests, seconds),
                     gauges[index].pool_work.sample(pool_work, seconds),
                 ),
                 Err(_) => (Gauge::new(requests), Gauge::new(pool_work)),
             };
-            PartitionGauges { partition, requests, pool_work }
+            let follow = |gauge: Gauge| if shifts.contains(&partition) { gauge.shifted() } else { gauge };
+            PartitionGauges { partition, requests: follow(requests), pool_work: follow(pool_work) }
         };
         self.gauges = held.into_iter().map(sample).collect();
+        self.usual_rate = self.gauges.iter().map(|it| it.requests.per_second).sum();
         self.traffic = self.traffic.sample(pool_bytes(&shared.pool), seconds);
         self.behind = self.behind.sample(micros_behind(), seconds);
         self.busy = self.busy.sample(micros_busy(), seconds);
@@ -262,6 +304,7 @@ fn summarise(mut rates: Vec<(PartitionId, f32)>, report: &mut Report) {
     let sum = |rates: &[(PartitionId, f32)]| rates.iter().map(|(_, rate)| rate).sum::<f32>();
     let busier = |a: &(PartitionId, f32), b: &(PartitionId, f32)| b.1.total_cmp(&a.1).then(a.0.cmp(&b.0));
     report.partitions = rates.len() as u32;
+    let exact = sum(&rates);
 
     let listed =
         report.room_for_busiest(REPORT_BYTES).min(rates.iter().filter(|(_, rate)| *rate >= 1.0).count());
@@ -272,6 +315,7 @@ fn summarise(mut rates: Vec<(PartitionId, f32)>, report: &mut Report) {
     busiest.sort_unstable_by(busier);
     report.busiest = busiest.iter().map(|&(partition, rate)| (partition, Rate::new(rate))).collect();
     report.other_rate = Rate::new(sum(others) / others.len().max(1) as f32);
+    report.note_exact_sum(exact);
 }
 
 #[cfg(test)]
@@ -288,15 +332,16 @@ mod tests {
     }
 
     #[test]
-    fn a_gauge_follows_a_surge_at_once_and_a_ripple_slowly() {
-        let after = |counts: &[u64]| {
-            let steady = [100; 20].iter().chain(counts);
-            let add = |gauge: Gauge, more| gauge.sample(gauge.count + more, 0.1).unless_surging(16_000.0);
-            steady.fold(Gauge::new(0), add).per_second.round()
+    fn a_shift_is_a_large_change_that_the_other_partitions_do_not_share() {
+        let shifts = |before: u64, after: u64, others: f32| {
+            let gauge = Gauge::new(0).sample(before / 10, 0.1);
+            let all = (before as f32 + 15_000.0, after as f32 + others * 15_000.0);
+            gauge.shifts(gauge.sample((before + after) / 10, 0.1), all, 0.1)
         };
-        assert_eq!(after(&[500]), 5000.0);
-        assert_eq!(after(&[500, 900]), 9000.0);
-        assert_eq!(after(&[200]), 1160.0);
+        assert!(shifts(1000, 5000, 1.0) && shifts(5000, 1000, 1.0) && shifts(1000, 9000, 0.5));
+        assert!(!shifts(1000, 2000, 1.0) && !shifts(10_000, 30_000, 3.0) && !shifts(10_000, 1000, 0.1));
+        let shifted = Gauge::new(0).sample(100, 0.1).sample(600, 0.1).shifted();
+        assert_eq!([shifted, shifted.sample(1500, 0.1)].map(|it| it.per_second.round()), [5000.0, 9000.0]);
     }
 
     #[test]

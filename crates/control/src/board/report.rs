@@ -61,6 +61,11 @@ impl Effort {
         matches!(self.limit, Limit::Processor | Limit::Strain)
     }
 
+    /// It is within about a tenth of its capacity (journal/busyness.md).
+    pub fn is_pressed(self) -> bool {
+        self.is_strained() || self.busy_percent >= 75
+    }
+
     /// Its rates may be any amount less than what is asked of it.
     pub fn is_saturated(self) -> bool {
         matches!(self.limit, Limit::Processor | Limit::Pool)
@@ -131,6 +136,10 @@ pub struct Report {
     pub bars: Bars,
     /// C25: the slots that have no copy in its zone.
     pub far: Bars,
+    /// M10: changes whenever the load of some partition has shifted.
+    pub shifts: u8,
+    /// By how many thousandths the rates' exact sum is more than that of the rounded ones.
+    pub rounding: i8,
 }
 
 impl Report {
@@ -159,6 +168,8 @@ impl Report {
             slow_member: None,
             bars: Bars::default(),
             far: Bars::default(),
+            shifts: 0,
+            rounding: 0,
         }
     }
 
@@ -172,9 +183,18 @@ impl Report {
         listed + unlisted as f32 * self.other_rate.per_second()
     }
 
+    pub(crate) fn note_exact_sum(&mut self, exact: f32) {
+        self.rounding = (1000.0 * (exact / self.sum_of_rates() - 1.0)).clamp(-40.0, 40.0) as i8;
+    }
+
+    /// What its rates are to be multiplied by.
+    pub(crate) fn correction(&self) -> f32 {
+        1.0 + f32::from(self.rounding) / 1000.0
+    }
+
     /// How many entries of `busiest` usually fit.
     pub(crate) fn room_for_busiest(&self, most_bytes: usize) -> usize {
-        const OTHER_FIELDS_BYTES: usize = 91;
+        const OTHER_FIELDS_BYTES: usize = 93;
         let bars_bytes = self.bars.0.checked_ilog2().unwrap_or(0) as usize / 7;
         most_bytes.saturating_sub(OTHER_FIELDS_BYTES + self.identity.address.len() + bars_bytes) / 3
     }

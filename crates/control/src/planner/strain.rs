@@ -50,7 +50,9 @@ pub fn common_scale<'a>(reports: impl Iterator<Item = &'a Report>) -> impl Fn(&R
         requests += report.requests_per_second as f32;
         work += report.sum_of_rates();
     }
-    move |report| if report.effort.counts_pool_work { (requests / work).min(1.0) } else { 1.0 }
+    move |report| {
+        report.correction() * if report.effort.counts_pool_work { (requests / work).min(1.0) } else { 1.0 }
+    }
 }
 
 #[cfg(test)]

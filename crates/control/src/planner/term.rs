@@ -174,7 +174,13 @@ impl Term {
         }
         let peak = self.membership.borrow().reports().map(|(_, report)| report.requests_per_second).max();
         let peak = peak.unwrap_or(0).max(LEAST_SURGING_LOAD);
-        if urgent || due || f64::from(peak) > SURGE * f64::from(self.balanced_peak) {
+        let must_balance =
+            |then| self.assignments.must_balance(self.membership.borrow().reports(), then, now());
+        if urgent
+            || due
+            || self.balanced_at.is_some_and(must_balance)
+            || f64::from(peak) > SURGE * f64::from(self.balanced_peak)
+        {
             self.balanced_peak = peak;
             self.balance(&workers);
         } else if Rc::ptr_eq(&workers, &view.plan.workers)

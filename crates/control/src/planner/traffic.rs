@@ -30,7 +30,10 @@ struct Saturation {
 pub struct Traffic {
     is_busy: bool,
     limited: BTreeSet<CellId>,
+    pressed: BTreeSet<CellId>,
     saturations: BTreeMap<CellId, Saturation>,
+    /// Each worker's count of shifts, and when that last changed.
+    shifts: BTreeMap<CellId, (u8, Option<Instant>)>,
 }
 
 impl Traffic {
@@ -42,6 +45,16 @@ impl Traffic {
         self.is_busy = is_busy(reports.clone().map(|(_, report)| report));
         let limited = reports.clone().filter(|(_, report)| report.effort.limit != Limit::None);
         self.limited = limited.map(|(cell, _)| cell).collect();
+        self.pressed =
+            reports.clone().filter(|(_, it)| it.effort.is_pressed()).map(|(cell, _)| cell).collect();
+        let shift = |(cell, report): (CellId, &Report)| {
+            let at = self
+                .shifts
+                .get(&cell)
+                .and_then(|&(count, at)| if count == report.shifts { at } else { Some(now) });
+            (cell, (report.shifts, at))
+        };
+        self.shifts = reports.clone().map(shift).collect();
         for (cell, _) in reports.filter(|(_, report)| report.effort.is_saturated()) {
             let saturation =
                 self.saturations.entry(cell).or_insert(Saturation { began: now, forgotten_at: now });
@@ -52,6 +65,19 @@ impl Traffic {
 
     pub fn is_busy(&self) -> bool {
         self.is_busy
+    }
+
+    pub fn is_new_shift(&self, cell: CellId, report: &Report) -> bool {
+        self.shifts.get(&cell).is_some_and(|&(count, _)| count != report.shifts)
+    }
+
+    pub fn shifted_at(&self, cell: CellId) -> Option<Instant> {
+        self.shifts.get(&cell)?.1
+    }
+
+    /// Those of the short that have little left.
+    pub fn pressed(&self) -> impl Iterator<Item = CellId> {
+        self.pressed.iter().copied()
     }
 
     /// Those that are short of capacity, or soon will be. One may come twice.

@@ -40,6 +40,8 @@ const STUCK: Duration = Duration::from_secs(3);
 const PERSISTENT: Duration = Duration::from_secs(1);
 /// ...or, if it is urgent, for long enough that every worker has reported: a change in traffic reaches them all.
 const CONFIRMED: Duration = Duration::from_millis(300);
+/// M10: a shift is no such change, and what one worker has gained another has usually lost. That one reports within this long.
+const AFTER_A_SHIFT: Duration = Duration::from_millis(40);
 
 pub struct Assignments {
     lines: Vec<Line>,
@@ -52,7 +54,8 @@ pub struct Assignments {
     prices: Prices,
     bars: BTreeMap<CellId, Bars>,
     far: BTreeMap<CellId, Bars>,
-    taken_over_at: Option<Instant>,
+    /// The last worker to lose a partition that way, and when.
+    taken_over: Option<(CellId, Instant)>,
     /// When the balancer will have its way, if it wants to relieve a worker.
     revise_at: Option<Instant>,
 }
@@ -77,7 +80,7 @@ impl Assignments {
             bars: BTreeMap::new(),
             far: BTreeMap::new(),
             prices: Prices::default(),
-            taken_over_at: None,
+            taken_over: None,
             revise_at: None,
         }
     }
@@ -142,7 +145,7 @@ impl Assignments {
         let is_surprise = owner.is_none() || ![line.placement.target, line.former_target].contains(&owner);
         line.goal.take_if(|_| is_surprise);
         if is_surprise && let (Some(from), Some(_)) = (line.placement.owner, owner) {
-            self.taken_over_at = Some(now);
+            self.taken_over = Some((from, now));
             self.need.note_takeover(from);
         }
         line.placement = Placement { owner, target: None };
@@ -196,12 +199,26 @@ impl Assignments {
         self.is_settled = false;
     }
 
+    /// Whether something has happened since it last did, `then`, that cannot wait for the balancer's period.
+    pub fn must_balance<'a>(
+        &self,
+        mut reports: impl Iterator<Item = (CellId, &'a Report)>,
+        then: Instant,
+        now: Instant,
+    ) -> bool {
+        self.revise_at.is_some_and(|at| then < at && at <= now)
+            || reports.any(|(cell, report)| self.traffic.is_new_shift(cell, report))
+    }
+
     /// Revises the goals.
     pub fn balance(&mut self, fleet: &Fleet, base_loads: &BTreeMap<CellId, f64>, now: Instant) {
         let receivers = fleet.receivers();
         let must_move = |line: &Line| line.placement.owner.is_none_or(|owner| fleet.is_leaving(owner));
+        let expects_more = |(from, at): (_, Instant)| {
+            now < at + TAKEOVERS && self.lines.iter().any(|line| line.placement.owner == Some(from))
+        };
         if receivers.is_empty()
-            || is_within(TAKEOVERS, self.taken_over_at, now) && !self.lines.iter().any(must_move)
+            || self.taken_over.is_some_and(expects_more) && !self.lines.iter().any(must_move)
         {
             return;
         }
@@ -238,6 +255,7 @@ impl Assignments {
         .with_noise(DEVIATIONS * (2.0 * mean).sqrt())
         .with_bars(receivers.iter().map(|cell| self.bars.get(cell).copied().unwrap_or_default()).collect())
         .with_far(receivers.iter().map(|cell| self.far.get(cell).copied().unwrap_or_default()).collect())
+        .with_pressed(self.traffic.pressed().filter_map(|cell| fleet.bin(cell)).collect())
         .with_saturated(saturated);
         let short = BTreeSet::from_iter(self.traffic.short().filter_map(|cell| fleet.bin(cell)));
         if levelling.is_none() {
@@ -249,8 +267,14 @@ impl Assignments {
 
         let changed = || before.iter().zip(&after).filter(|(before, after)| before != after).map(|it| *it.0);
         let is_housing = changed().any(|spot| matches!(spot, Spot::Orphaned | Spot::Draining));
-        let relieved = changed().find_map(|spot| spot.bin().filter(|bin| short.contains(bin)));
-        let revise_at = self.revise_at.map_or(now + patience, |then| then.min(now + patience));
+        let shifted_at =
+            |bin: usize| self.traffic.shifted_at(receivers[bin]).filter(|&at| now < at + PERSISTENT);
+        let relieved = changed()
+            .filter_map(Spot::bin)
+            .filter(|bin| short.contains(bin))
+            .max_by_key(|&bin| shifted_at(bin));
+        let due = relieved.and_then(shifted_at).map_or(now + patience, |at| at + AFTER_A_SHIFT);
+        let revise_at = self.revise_at.map_or(due, |then| then.min(due));
         self.revise_at = relieved.map(|_| revise_at);
         let reason = levelling
             .or(is_housing.then_some(Reason::Leave))

@@ -4,7 +4,7 @@
 //! Partitions change hands in contiguous chunks cut from the ends of runs, because every run is a line in
 //! each client's slot map. A pass has three stages: house the partitions that have no worker, level the
 //! loads, and, if nothing else had to move, merge small runs into their neighbours. M6: a bin gets a partition
-//! that is [barred](crate::bars) there only if all bins have that bar, or the loads cannot be levelled otherwise.
+//! that is [barred](crate::bars) there only if all bins have that bar, or another bin would stay overloaded and pressed, or this one mostly unused.
 
 mod nearness;
 mod spread;
@@ -23,8 +23,12 @@ use crate::bars::Bars;
 // moving partitions back and forth.
 const OVERLOADED: f64 = 1.14;
 const RELIEVED: f64 = 1.05;
+/// The same two for a bin that is pressed, and so sets the limit for the whole fleet.
+const PRESSED: (f64, f64) = (1.06, 1.02);
 const STARVED: f64 = 0.75;
 const FED: f64 = 0.92;
+/// Worth closing connections for, even if no bin is pressed.
+const UNUSED: f64 = 0.5;
 /// Worth a move that makes things worse before it makes them better.
 const BADLY_OVERLOADED: f64 = 1.2;
 /// Likely to be saturated soon.
@@ -32,7 +36,7 @@ const GROSSLY_OVERLOADED: f64 = 1.5;
 const TIDY_BAND: Range<f64> = 0.82..1.1;
 /// The least that is worth a new run.
 const SMALLEST_CHUNK: f64 = 0.1;
-/// The least that a move must take off the greater of two loads: reported rates are rounded to half of this.
+/// The least that a move must take off the greater of two loads. For a bin that is pressed, half of each will do.
 const LEAST_GAIN: f64 = 0.08;
 
 /// A dead worker's partitions are cut into this many chunks, so that they are recovered in parallel.
@@ -71,11 +75,13 @@ pub struct Balancer {
     /// Bins that are saturated, so that their loads may be any amount more than they seem. They are given only
     /// partitions that have no worker.
     saturated: BTreeSet<Bin>,
+    pressed: BTreeSet<Bin>,
     /// If any are named, only these give anything away, and nothing is tidied.
     givers: Option<BTreeSet<Bin>>,
     /// By bin. Empty once they are no longer heeded.
     bars: Vec<Bars>,
     far: Vec<Bars>,
+    heeds_far: bool,
     is_urgent: bool,
     /// Heavy partitions forced on a bin in this pass, which it must not pass back.
     forced: BTreeSet<usize>,
@@ -108,9 +114,11 @@ impl Balancer {
             unplaced: unplaced.collect(),
             moods: vec![Direction::Content; bins],
             saturated: BTreeSet::new(),
+            pressed: BTreeSet::new(),
             givers: None,
             bars: Vec::new(),
             far: Vec::new(),
+            heeds_far: false,
             is_urgent: false,
             forced: BTreeSet::new(),
             levelling_steps_left: 8 * bins + 32,
@@ -125,6 +133,10 @@ impl Balancer {
 
     pub fn with_saturated(self, saturated: BTreeSet<Bin>) -> Balancer {
         Balancer { saturated, ..self }
+    }
+
+    pub fn with_pressed(self, pressed: BTreeSet<Bin>) -> Balancer {
+        Balancer { pressed, ..self }
     }
 
     pub fn with_bars(self, bars: Vec<Bars>) -> Balancer {
@@ -163,7 +175,8 @@ impl Balancer {
     }
 
     fn is_barred(&self, bin: Bin, partition: usize) -> bool {
-        self.bars.get(bin).is_some_and(|bars| bars.cover(partition, self.spread.partition_count()))
+        let mut heeded = self.bars.get(bin).into_iter().chain(self.far.get(bin).filter(|_| self.heeds_far));
+        heeded.any(|bars| bars.cover(partition, self.spread.partition_count()))
     }
 
     /// Of `bins`, those that would take the partition at no cost to their clients.
@@ -210,11 +223,13 @@ impl Balancer {
         self.levelling_steps_left = left;
         for (bin, direction) in self.moods.iter_mut().enumerate() {
             let load = self.spread.load(bin) / self.share;
+            let (overloaded, relieved) =
+                if self.pressed.contains(&bin) { PRESSED } else { (OVERLOADED, RELIEVED) };
             *direction = match *direction {
                 Direction::Stuck => Direction::Stuck,
-                Direction::Shedding if load > RELIEVED => Direction::Shedding,
+                Direction::Shedding if load > relieved => Direction::Shedding,
                 Direction::Filling if load < FED => Direction::Filling,
-                _ if load > OVERLOADED => Direction::Shedding,
+                _ if load > overloaded => Direction::Shedding,
                 _ if load < STARVED => Direction::Filling,
                 _ => Direction::Content,
             };
@@ -243,16 +258,27 @@ impl Balancer {
         true
     }
 
-    /// Once nothing more can be done within the bars. Only a bin that is still beyond a limit counts.
+    /// Once nothing more can be done near by and within the bars. Only a bin that is still beyond a wide limit counts.
     fn level_despite_bars(&mut self) -> bool {
-        if self.bars.iter().all(|&bars| bars == Bars::default()) || self.levelling_steps_left == 0 {
+        let harms = |bin: Bin| {
+            let load = self.spread.load(bin) / self.share;
+            load < UNUSED && self.givers.is_none() || load > OVERLOADED && self.pressed.contains(&bin)
+        };
+        let breaks_bars =
+            self.bars.iter().any(|&bars| bars != Bars::default()) && (0..self.moods.len()).any(harms);
+        if !self.heeds_far && !breaks_bars || self.levelling_steps_left == 0 {
             return false;
+        }
+        let (heeds_far, pressed) = (std::mem::take(&mut self.heeds_far), std::mem::take(&mut self.pressed));
+        self.moods.fill(Direction::Content);
+        if heeds_far && self.level() {
+            return true;
         }
         let bars = std::mem::take(&mut self.bars);
         self.moods.fill(Direction::Content);
-        let is_needed = self.level();
+        let is_needed = breaks_bars && self.level();
         if !is_needed {
-            self.bars = bars;
+            (self.bars, self.heeds_far, self.pressed) = (bars, heeds_far, pressed);
         }
         is_needed
     }
@@ -260,7 +286,8 @@ impl Balancer {
     /// The chunk that evens the loads most, with a discount for each run that it would add.
     fn best_gift(&self, giver: Bin, lightest: Bin) -> Option<(Range<usize>, Bin)> {
         let spread = &self.spread;
-        let mut best = (0.0, None);
+        let (mut best, grain) =
+            ((0.0, None), self.share * if self.pressed.contains(&giver) { 0.5 } else { 1.0 });
         for (run, end) in spread.runs(giver).iter().flat_map(|run| [(run, End::Low), (run, End::High)]) {
             let neighbour = spread.neighbour(run, end).filter(|_| self.moods[giver] == Direction::Shedding);
             let neighbour = neighbour.filter(|&bin| self.room(bin) > 0.0 && self.can_take(bin));
@@ -271,10 +298,10 @@ impl Balancer {
             let another = needs_another.then(|| self.lightest_for(outermost, takers)).flatten();
             for receiver in neighbour.into_iter().chain([lightest]).chain(another) {
                 let gap = spread.load(giver) - spread.load(receiver);
-                let smallest = SMALLEST_CHUNK * self.share;
+                let smallest = SMALLEST_CHUNK * grain;
                 let amount = (-self.room(giver)).max(smallest).min(self.room(receiver).max(smallest));
                 // Anything near the whole gap would only swap the two loads.
-                let limit = (0.8 * gap).min(gap - self.noise.max(LEAST_GAIN * self.share));
+                let limit = (0.8 * gap).min(gap - self.noise.max(LEAST_GAIN * grain));
                 let movable = |partition: &usize| {
                     spread.weight(*partition..partition + 1) <= limit
                         && !self.forced.contains(partition)

@@ -10,11 +10,9 @@ use crate::bars::Bars;
 const LEAST_EXCHANGE: f64 = 0.02;
 
 impl Balancer {
-    /// By bin, the partitions that have no copy in its zone. It is given those no more readily than what it bars.
-    pub fn with_far(mut self, far: Vec<Bars>) -> Balancer {
-        self.bars.resize(far.len(), Bars::default());
-        self.bars.iter_mut().zip(&far).for_each(|(bars, far)| bars.0 |= far.0);
-        Balancer { far, ..self }
+    /// By bin, the partitions that have no copy in its zone. It is given those only if the loads cannot be levelled otherwise.
+    pub fn with_far(self, far: Vec<Bars>) -> Balancer {
+        Balancer { heeds_far: far.iter().any(|&far| far != Bars::default()), far, ..self }
     }
 
     fn is_far(&self, bin: Bin, partition: usize) -> bool {
