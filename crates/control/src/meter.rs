@@ -96,6 +96,9 @@ pub struct Meter {
     sampled_at: Instant,
     looked_at: Instant,
     behind_when_looked: u64,
+    busy_when_looked: u64,
+    /// By a hot slot, during the last tick.
+    is_swamped: bool,
     busy_at: Option<Instant>,
     key_visit_at: Option<Instant>,
     map_visit_at: Option<Instant>,
@@ -137,6 +140,8 @@ impl Meter {
             sampled_at: now(),
             looked_at: now(),
             behind_when_looked: behind.count,
+            busy_when_looked: micros_busy(),
+            is_swamped: false,
             busy_at,
             key_visit_at,
             map_visit_at,
@@ -179,13 +184,20 @@ impl Meter {
             shared.has_news.set(true);
         }
         let behind = micros_behind() - std::mem::replace(&mut self.behind_when_looked, micros_behind());
+        let busy = micros_busy() - std::mem::replace(&mut self.busy_when_looked, micros_busy());
         let report = &mut *shared.heartbeat.report.borrow_mut();
-        if note_flare(busiest(latest, seconds), report) {
-            if behind as f32 / seconds >= STRAINED {
-                report.effort.limit = Limit::Processor;
-            }
+        let has_flared = note_flare(busiest(latest, seconds), report);
+        let busy_percent = (busy as f32 / seconds / 1e4) as u8;
+        let effort = Effort { limit: Limit::Processor, busy_percent, ..report.effort };
+        let is_swamped =
+            is_mostly_one_hot_slot(report) && behind as f32 / seconds >= STRAINED && effort.is_overrun();
+        if has_flared || is_swamped && !self.is_swamped {
             shared.has_news.set(true);
         }
+        if is_swamped {
+            report.effort = effort;
+        }
+        self.is_swamped = is_swamped;
         is_due
     }
 
@@ -276,6 +288,11 @@ fn limit(behind: &Gauge, busy: &Gauge, unfinished: usize, requests_per_second: u
         (false, false) if busy.per_second >= NEAR => Limit::Near,
         (false, false) => Limit::None,
     }
+}
+
+fn is_mostly_one_hot_slot(report: &Report) -> bool {
+    let rate = report.busy_slots.first().map_or(0, |busiest| busiest.1);
+    f64::from(rate) >= LEAST_HOT_RATE && rate >= report.requests_per_second / 2
 }
 
 /// `rates` are those of one tick. False, and no change, unless the busiest slot has flared up.

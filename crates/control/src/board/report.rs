@@ -15,6 +15,7 @@ use crate::worker::{Identity, State};
 pub const LIST_LIMIT: usize = 4;
 /// Below this many requests a second for one slot, any node copes alone.
 pub const LEAST_HOT_RATE: f64 = 30_000.0;
+const OVERRUN_PERCENT: u8 = 85;
 
 /// Requests a second in one byte: ten steps to a doubling, so within 4% from 1 to 44 million.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +67,11 @@ impl Effort {
         self.is_strained() || self.busy_percent >= 75
     }
 
+    /// Larger batches would not get it through its work.
+    pub fn is_overrun(self) -> bool {
+        self.is_strained() && self.busy_percent >= OVERRUN_PERCENT
+    }
+
     /// Its rates may be any amount less than what is asked of it.
     pub fn is_saturated(self) -> bool {
         matches!(self.limit, Limit::Processor | Limit::Pool)
@@ -73,7 +79,11 @@ impl Effort {
 
     #[cfg(test)]
     pub fn strained_if(is_strained: bool) -> Effort {
-        Effort { limit: if is_strained { Limit::Processor } else { Limit::None }, ..Effort::default() }
+        Effort {
+            limit: if is_strained { Limit::Processor } else { Limit::None },
+            busy_percent: 100 * u8::from(is_strained),
+            ..Effort::default()
+        }
     }
 }
 
