@@ -19,12 +19,13 @@ use tenure_host::{Signal, hooks, timeout};
 
 /// This many handshakes take about a tenth of a second.
 const STORM: usize = 256;
-/// About a third of a second. Clients that have fewer requests than this under way in all are never deferred.
+/// About a third of a second.
 const OVERLOADED: u64 = 128 << 10;
+/// Overload shows in a request that has waited this long, behind this many of its own connection. Clients that await their
+/// answers seldom have so many under way.
+const OVERLOADS: [(u64, u64); 2] = [(OVERLOADED, 128), (2 * LATE, 2 << 10)];
 /// The limit instead, while some deferred connection has a long backlog.
 const LATE: u64 = 16 << 10;
-/// A pipeline may take a few rounds, however long those are. An overload shows in one that is longer than this.
-const PIPELINE: u64 = 128;
 const LONG_BACKLOG_BYTES: u64 = 32 << 10;
 /// One part of this many keeps all the deferred going.
 const PARTS: u64 = 16;
@@ -59,7 +60,7 @@ pub struct Standing {
     last_lap: Cell<u64>,
     /// Its place among the deferred.
     rank: Cell<Option<Rank>>,
-    /// Since it was given that, or last had nothing left.
+    /// Since it was given that, or else in this lap.
     spent: Cell<u64>,
 }
 
@@ -172,9 +173,9 @@ impl<T: Visited> Rotation<T> {
     #[inline]
     fn is_too_late(&self, standing: &Standing) -> bool {
         let (effort, lateness) = (self.effort.get(), self.lateness(standing));
+        let shows_overload = |&(wait, length): &_| lateness > wait && standing.spent.get() > length;
         let is_too_late = lateness > LATE
-            && (effort < self.overloaded_until.get()
-                || lateness > OVERLOADED && standing.spent.get() > PIPELINE)
+            && (effort < self.overloaded_until.get() || OVERLOADS.iter().any(shows_overload))
             && lateness > standing.last_lap.get() / 8 * 7
             && effort >= self.next_deferral.get()
             && !self.is_light(standing);
@@ -225,7 +226,7 @@ impl<T: Visited> Rotation<T> {
             self.next_in_turn.set((rank + 1, effort + PARTS * likely));
         } else {
             // Half at most, since a client that sends as fast as it is answered never catches up.
-            self.next_catching_up.set(effort + 2 * likely);
+            self.next_catching_up.update(|due| due.max(effort.saturating_sub(LATE)) + 2 * likely);
         }
         connection
     }
@@ -262,6 +263,7 @@ impl<T: Visited> Rotation<T> {
         if bytes_left == 0 {
             standing.lap_began.set(Some(effort));
             standing.last_lap.set(lateness);
+            standing.spent.update(|spent| if is_deferred { spent } else { 0 });
             if lateness <= LATE / 4 {
                 let waiting = standing.rank.take().and_then(|rank| self.deferred.borrow_mut().remove(&rank));
                 self.round.borrow_mut().extend(waiting);
