@@ -15,8 +15,11 @@ use crate::worker::CellId;
 const SETTLING: Duration = Duration::from_secs(1);
 /// Of the running mean. Spells without a core, if they strike all in turn, even out within that.
 const MEMORY: Duration = Duration::from_secs(2);
-/// A lower price may be chance.
+/// A lower price may well be chance...
 const LEAST: f64 = 1.2;
+/// ...and this much of any is.
+const CHANCE: f64 = 0.03;
+const CHEAPEST: f64 = 0.7;
 const MOST: f64 = 8.0;
 /// Under this, busyness is mostly the cost of having any traffic at all (journal/busyness.md).
 const TELLING_PERCENT: u8 = 40;
@@ -43,6 +46,9 @@ impl Prices {
         let cost = |report: &Report| f64::from(report.effort.busy_percent.max(1)) / f64::from(load(report));
         let mut costs = Vec::from_iter(reports.clone().map(|(_, report)| cost(report)));
         costs.sort_unstable_by(f64::total_cmp);
+        let mut percents = Vec::from_iter(reports.clone().map(|(_, report)| report.effort.busy_percent));
+        percents.sort_unstable();
+        let usual_percent = percents.get(percents.len() / 2).copied().unwrap_or(0);
         let mut records = std::mem::take(&mut self.0);
         for (cell, report) in reports {
             let new = Record { price: 1.0, partitions: report.partitions, sampled_at: now + SETTLING };
@@ -50,11 +56,10 @@ impl Prices {
                 Some(old) if old.partitions != new.partitions => Record { price: old.price, ..new },
                 Some(old) if now > old.sampled_at => {
                     let is_telling = report.effort.busy_percent >= TELLING_PERCENT;
-                    let sample = (cost(report) / costs[(costs.len() - 1) / 2]).min(if is_telling {
-                        MOST
-                    } else {
-                        1.0
-                    });
+                    let ratio = cost(report) / costs[(costs.len() - 1) / 2];
+                    // Long queues make large batches, which are cheap. That is no reason to add to them.
+                    let least = if report.effort.busy_percent < usual_percent { CHEAPEST } else { 1.0 };
+                    let sample = if is_telling { ratio.clamp(least, MOST) } else { 1.0 };
                     let weight = (now - old.sampled_at).div_duration_f64(MEMORY).min(1.0);
                     Record { price: old.price + weight * (sample - old.price), sampled_at: now, ..old }
                 }
@@ -64,7 +69,12 @@ impl Prices {
         }
     }
 
-    pub fn of(&self, cell: CellId) -> f64 {
-        self.0.get(&cell).map(|record| record.price).filter(|&price| price >= LEAST).unwrap_or(1.0)
+    /// `is_pressed`: some worker is, so that a small difference is worth acting on.
+    pub fn of(&self, cell: CellId, is_pressed: bool) -> f64 {
+        match self.0.get(&cell).map_or(1.0, |record| record.price) {
+            price if price >= LEAST => price,
+            price if is_pressed => price - (price - 1.0).clamp(-CHANCE, CHANCE),
+            _ => 1.0,
+        }
     }
 }

@@ -245,8 +245,10 @@ impl Assignments {
         let before = Vec::from_iter(self.lines.iter().map(|line| spot(line, fleet)));
         // An uneven cost harms nobody while all have room, and a levelling should not depend on it then.
         let is_tight = self.traffic.short().next().is_some();
-        let price =
-            |line: &Line| line.placement.owner.filter(|_| is_tight).map_or(1.0, |it| self.prices.of(it));
+        let is_pressed = self.traffic.pressed().next().is_some();
+        let price = |line: &Line| {
+            line.placement.owner.filter(|_| is_tight).map_or(1.0, |it| self.prices.of(it, is_pressed))
+        };
         let mut balancer = Balancer::new(
             before.clone(),
             self.lines.iter().map(|line| f64::from(line.load) * price(line) + idle).collect(),
