@@ -27,6 +27,8 @@ const SMOOTHING: f32 = 0.16;
 const SHIFT_SHARE: f32 = 0.15;
 /// ...and this many standard deviations of a count.
 const SHIFT_DEVIATIONS: f32 = 5.0;
+/// A partition that has just arrived has no requests, and then a backlog.
+const SETTLED_SAMPLES: u32 = 6;
 /// Looking for shifts at each tick must cost little beside the requests, so it takes this many a second for each partition.
 const WORTH_WATCHING: f32 = 100.0;
 /// A slot has flared up if it reaches [`LEAST_HOT_RATE`] within one tick, and this many times its reported rate.
@@ -74,7 +76,7 @@ impl Gauge {
         let others = (all.1 - latest + 1.0) / (all.0 - usual + 1.0).max(1.0);
         let (least, most) = (usual * others.min(1.0), usual * others.max(1.0));
         let change = (latest - most).max(least - latest);
-        self.samples > 0
+        self.samples >= SETTLED_SAMPLES
             && (latest > 1.5 * most || latest < 0.5 * least)
             && change > (SHIFT_SHARE * all.0).max(SHIFT_DEVIATIONS * (latest.max(usual) / seconds).sqrt())
     }
@@ -351,7 +353,7 @@ mod tests {
     #[test]
     fn a_shift_is_a_large_change_that_the_other_partitions_do_not_share() {
         let shifts = |before: u64, after: u64, others: f32| {
-            let gauge = Gauge::new(0).sample(before / 10, 0.1);
+            let gauge = Gauge { samples: SETTLED_SAMPLES, ..Gauge::new(0).sample(before / 10, 0.1) };
             let all = (before as f32 + 15_000.0, after as f32 + others * 15_000.0);
             gauge.shifts(gauge.sample((before + after) / 10, 0.1), all, 0.1)
         };

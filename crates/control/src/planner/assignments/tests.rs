@@ -325,3 +325,34 @@ fn slowness_that_strikes_all_together_or_in_turn_moves_nothing() {
     assert_eq!(with_costs(|_, tick| if tick < 100 { 3.5 } else { 7.0 }).1, 0);
     assert_eq!(with_costs(|cell, tick| if tick / 3 % 4 == cell { 6.0 } else { 4.0 }).1, 0);
 }
+
+#[test]
+fn a_pressed_worker_that_is_a_little_slower_gets_a_little_less() {
+    let (counts, moves) = with_costs(|cell, _| if cell == 2 { 5.9 } else { 5.0 });
+    assert!(counts[2] < 16 && moves <= 4, "{counts:?} after {moves} moves");
+}
+
+#[test]
+fn a_shift_is_followed_without_waiting_for_it_to_last() {
+    let (mut rig, states) = (Rig::new(4), [Active; 4]);
+    let reports = |shifts: u8| {
+        let report = |cell| Report {
+            requests_per_second: 64_000,
+            other_rate: Rate::new(4000.0),
+            busiest: vec![(3, Rate::new(4000.0 + 24_000.0 * f32::from(shifts)))],
+            shifts: if cell == 0 { shifts } else { 0 },
+            effort: Effort { limit: Limit::Near, ..Effort::default() },
+            ..Report::new(worker(cell, Active).identity)
+        };
+        Vec::from_iter((0..4).map(report))
+    };
+    rig.assignments.note_loads((0..).zip(&reports(0)), rig.now);
+    rig.settle(&states);
+    let (shifted, then) = (reports(1), rig.now);
+    let must_balance = |rig: &Rig, at| rig.assignments.must_balance((0..).zip(&shifted), then, at);
+    assert!(must_balance(&rig, then));
+    rig.assignments.note_loads((0..).zip(&shifted), then);
+    rig.assignments.balance(&Fleet::new(&workers(&states), |_| false), &BTreeMap::new(), then);
+    assert!(!must_balance(&rig, then) && must_balance(&rig, then + AFTER_A_SHIFT));
+    assert_ne!(rig.plan(&states), []);
+}

@@ -299,3 +299,38 @@ fn bars_keep_no_worker_from_its_share() {
     fleet.settle();
     fleet.assert_balanced();
 }
+
+/// The busiest bin's load after one pass, in means.
+fn peak_after(fleet: &Fleet, pressed: BTreeSet<usize>) -> f64 {
+    let mut balancer = Balancer::new(fleet.spots.clone(), fleet.weights.clone(), fleet.base_loads.clone())
+        .with_bars(fleet.bars.clone())
+        .with_pressed(pressed);
+    while balancer.step() {}
+    let mut loads = fleet.base_loads.clone();
+    balancer
+        .into_spots()
+        .iter()
+        .zip(&fleet.weights)
+        .for_each(|(spot, weight)| loads[spot.bin().unwrap()] += weight);
+    loads.iter().copied().fold(0.0, f64::max) * loads.len() as f64 / loads.iter().sum::<f64>()
+}
+
+#[test]
+fn a_pressed_fleet_is_levelled_closely() {
+    let mut fleet = Fleet::even(12, 256);
+    for _ in 0..20 {
+        fleet.skew();
+        fleet.settle();
+        let heaviest =
+            fleet.weights.iter().copied().fold(0.0, f64::max) * 12.0 / fleet.weights.iter().sum::<f64>();
+        assert!(peak_after(&fleet, (0..12).collect()) < heaviest.max(1.0) + 0.07);
+    }
+}
+
+#[test]
+fn connections_are_closed_for_balance_only_if_a_worker_is_pressed() {
+    let mut fleet = Fleet::even(2, 256);
+    fleet.weights = fleet.spots.iter().map(|&spot| if spot == Spot::With(0) { 2.0 } else { 1.0 }).collect();
+    fleet.bars = vec![Bars(u128::MAX); 2];
+    assert!(peak_after(&fleet, [].into()) > 1.3 && peak_after(&fleet, [0].into()) < 1.1);
+}
