@@ -16,8 +16,6 @@ use crate::state::Front;
 
 /// An answer waits for room for no longer, so that its owner does not give this front up.
 const ANSWERS_PATIENCE: Duration = Duration::from_secs(2);
-/// S44: the most that counts of a try which an owner gave up. A write outlasts one such, but not two.
-const OWNERS_FAILURE: Duration = Duration::from_millis(1200);
 
 pub async fn receive(
     front: &Front,
@@ -39,7 +37,7 @@ pub async fn receive(
             ToFront::Answer { id, answer } => {
                 channel.take_answered(id, answer, |operation, answer| {
                     if !matches!(answer, Answer::Reply(_)) {
-                        note_return(front, operation.order.partition, &answer);
+                        note_return(front, node, operation.order.partition, &answer);
                     }
                     settle_forwarded(front, Answered::new(operation, answer))
                 });
@@ -64,11 +62,16 @@ pub async fn receive(
     }
 }
 
+/// S44: a try that the partition's owner gave up was an outage. One that a deposed owner gave up was not, and after a
+/// pause the routes may not yet show which it was.
 #[cold]
-fn note_return(front: &Front, partition: PartitionId, answer: &Answer) {
+fn note_return(front: &Front, node: NodeId, partition: PartitionId, answer: &Answer) {
     front.counters.returned.add();
-    if matches!(answer, Answer::Refused(_) | Answer::Unknown) {
-        front.lanes.with(partition, |lane| lane.outage = lane.outage.max(OWNERS_FAILURE));
+    if matches!(answer, Answer::Refused(_) | Answer::Unknown)
+        && front.routes().route(partition).is_none_or(|route| route.owner.id == node)
+        && front.clients.pauses.just_ended(now()).is_none()
+    {
+        front.lanes.with(partition, |lane| lane.outage = Duration::MAX);
     }
 }
 

@@ -137,7 +137,7 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
 /// not count the time that tries spend at owners that are merely slow, nor its own pauses.
 fn excuse_slowness(lane: &mut Lane, held: &mut Operations, now: Instant) {
     let before = std::mem::replace(&mut lane.looked_at, now);
-    let counted = (now - before).min(LONGEST_TRY + std::mem::take(&mut lane.outage));
+    let counted = (now - before).min(LONGEST_TRY.saturating_add(std::mem::take(&mut lane.outage)));
     for operation in held.iter_mut().filter(|_| !hooks::sabotaged("S44")) {
         let waited = operation.held_since.map_or(Duration::ZERO, |since| before - since) + counted;
         let since = Instant(now.0.saturating_sub(waited.as_nanos() as u64));

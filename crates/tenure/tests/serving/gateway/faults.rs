@@ -64,6 +64,32 @@ fn a_refusal_comes_within_five_seconds_and_its_connection_is_served_after_the_ou
     assert_eq!(wire.pipeline(&["INCR key", "DBSIZE"]).unwrap(), [1, 1].map(Value::Integer));
 }
 
+/// An owner gives a request up after 2 s, so a third try would end after 6 s.
+#[test]
+fn writes_are_tried_twice_at_most_while_the_pool_is_down() {
+    let mut cluster = Cluster::start(1, 1);
+    let gateway = start_gateway(&mut cluster, &[]);
+    let mut wire = Wire::connect(gateway.address());
+    assert_eq!(wire.call("SET key 0"), ok());
+    let memory_nodes = Vec::from_iter(cluster.fleet.ids().filter(|node| matches!(node, NodeId::Memory(_))));
+    memory_nodes.into_iter().for_each(|node| cluster.fleet.freeze(node).unwrap());
+    thread::scope(|scope| {
+        // Each comes at another point of the earlier ones' tries.
+        for mut wire in [(); 8].map(|()| Wire::connect(gateway.address())) {
+            scope.spawn(move || {
+                let mut refused_after = || {
+                    let (began, replies) = (Instant::now(), wire.pipeline(&["INCR key"; 100]).unwrap());
+                    assert!(replies.iter().all(|it| matches!(error_code(it), Some("TRYAGAIN" | "UNKNOWN"))));
+                    began.elapsed()
+                };
+                let waits = [refused_after(), refused_after()];
+                assert!(waits.iter().all(|wait| wait.as_secs() < 6), "{waits:?}");
+            });
+            thread::sleep(Duration::from_millis(400));
+        }
+    });
+}
+
 #[test]
 fn a_gateway_that_stood_still_for_longer_than_its_hold_still_takes_lost_requests_to_the_heir() {
     let mut cluster = Cluster::start(1, 1);
