@@ -10,7 +10,7 @@ use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, join_all, select};
 use tenure_control::{AddressTooLong, Control, Identity, ProcessId};
 use tenure_front::metrics::Reading;
-use tenure_front::{Backend, Credentials, Front, Heat, Operation};
+use tenure_front::{Backend, Batch, BriefRead, Credentials, Front, Heat, Operation};
 use tenure_host::{Instant, Stream, sleep, spawn, timeout};
 use tenure_orders::news::{News, WantedEvents};
 use tenure_orders::{Answer, Answered, Layout, NodeId, Order, PartitionId, handshake, login};
@@ -95,6 +95,14 @@ impl Neighbour for OwnFront {
         tenure_front::settle_batch(&self.get(), batch);
     }
 
+    fn settle_gets(&self, batch: &mut Vec<BriefRead>) {
+        tenure_front::settle_gets(&self.get(), batch);
+    }
+
+    fn spell_out(&self, get: BriefRead) -> Box<Operation> {
+        tenure_front::spell_out(&self.get(), get)
+    }
+
     fn hear(&self, news: News) {
         tenure_front::hear(&self.get(), None, news);
     }
@@ -118,7 +126,7 @@ impl Neighbour for OwnFront {
 }
 
 impl Backend for Node {
-    fn run(&self, batch: &mut Vec<Box<Operation>>) {
+    fn run(&self, batch: &mut Batch) {
         self.owner.run(batch);
     }
 

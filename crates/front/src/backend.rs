@@ -10,13 +10,13 @@ use tenure_orders::{NodeId, PartitionId};
 use tenure_resp::Request;
 
 use crate::metrics::Reading;
-use crate::operation::Operation;
+use crate::operation::Batch;
 
-/// No method calls the front before it returns.
+/// No method calls the front before it returns, but to [spell out](crate::spell_out) a read.
 pub trait Backend {
     /// Empties a batch of orders for partitions that are [served here](crate::follow_presences). Each comes back
-    /// through [`settle_batch`](crate::settle_batch).
-    fn run(&self, batch: &mut Vec<Box<Operation>>);
+    /// through [`settle_batch`](crate::settle_batch) or [`settle_gets`](crate::settle_gets).
+    fn run(&self, batch: &mut Batch);
     /// Of the requests and replies that it holds itself.
     fn bytes(&self) -> usize;
     /// The bytes of replies that clients are reading. It should make no more while those are many.

@@ -3,9 +3,9 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tenure_host::{Instant, Signal};
+use tenure_host::{Instant, Recycled, Signal};
 use tenure_orders::gauge::Charge;
-use tenure_orders::{Answer, Made, Order, Ordered};
+use tenure_orders::{Answer, Get, Item, Made, OPERATION_BYTES, Order, Ordered};
 
 use crate::channel::numbers::Number;
 use crate::client::{Connection, Ticket};
@@ -28,6 +28,20 @@ pub struct Awaited {
 }
 
 pub type Operations = Vec<Box<Operation>>;
+pub type BriefRead = Recycled<Get<Reader>>;
+/// What the backend is given at once.
+pub type Batch = Vec<Item<Operation>>;
+
+/// What a brief read counts for among the requests in flight.
+pub const GET_BYTES: usize = OPERATION_BYTES;
+
+/// Who waits for a brief read, and all else that its operation would have.
+pub struct Reader {
+    pub(crate) connection: Rc<Connection>,
+    pub(crate) ticket: Ticket,
+    pub(crate) serial: u64,
+    pub(crate) timing: Timing,
+}
 
 /// Always boxed, because it changes hands about ten times.
 pub struct Operation {
@@ -84,6 +98,8 @@ impl Operation {
 }
 
 impl Ordered for Operation {
+    type Reader = Reader;
+
     #[inline(always)]
     fn order(&self) -> &Order {
         &self.order

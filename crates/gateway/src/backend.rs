@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::LocalBoxFuture;
 use tenure_front::metrics::{Kind, Reading};
-use tenure_front::{Backend, Operation};
+use tenure_front::{Backend, Batch};
 use tenure_host::{Instant, Stream, timeout};
 use tenure_orders::{NodeId, PartitionId};
 use tenure_resp::Request;
@@ -47,7 +47,7 @@ impl Backend for News {
         ))]
     }
 
-    fn run(&self, batch: &mut Vec<Box<Operation>>) {
+    fn run(&self, batch: &mut Batch) {
         assert!(batch.is_empty(), "a gateway serves no partition");
     }
     fn bytes(&self) -> usize {

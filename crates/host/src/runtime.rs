@@ -210,6 +210,18 @@ pub fn turn() -> u64 {
     with(|core| core.turns.get())
 }
 
+/// Resumes after the tasks that are ready now.
+pub fn give_way() -> impl Future<Output = ()> {
+    let mut has_given_way = false;
+    poll_fn(move |context| {
+        if std::mem::replace(&mut has_given_way, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+}
+
 /// Resumes in this turn, once no task is ready.
 pub async fn end_of_turn() {
     suspend(|core| &core.at_end_of_turn).await;

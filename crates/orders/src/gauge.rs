@@ -86,6 +86,18 @@ impl Gauge {
         self.charge(bytes, true)
     }
 
+    /// For many tiny requests at once, which have no charge. They must be given back.
+    #[inline]
+    pub fn take_tiny(&self, bytes: usize) {
+        self.taken_bytes.update(|taken| taken + bytes);
+        self.shares[Size::Tiny as usize].bytes.update(|held| held + bytes);
+    }
+
+    #[inline]
+    pub fn give_back_tiny(self: &Rc<Self>, bytes: usize) {
+        drop(Charge { gauge: self.clone(), bytes, size: Size::Tiny, is_taken: true });
+    }
+
     /// `None` if that would need a wait.
     pub fn try_reserve(self: &Rc<Self>, bytes: usize) -> Option<Charge> {
         let share = &self.shares[Size::of(bytes) as usize];

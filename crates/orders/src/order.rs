@@ -87,6 +87,9 @@ pub struct Messages {
 
 /// An order of the owner's own node, which carries what its front needs to know when it is handed back.
 pub trait Ordered: 'static {
+    /// The same, for a [`Get`](crate::Get).
+    type Reader;
+
     fn order(&self) -> &Order;
     fn made(&self) -> &Made;
     fn made_mut(&mut self) -> &mut Made;

@@ -11,6 +11,7 @@ use bytes::{Bytes, BytesMut};
 use tenure_host::prefetch;
 use tenure_resp::{Protocol, Reply};
 
+const OK: &[u8] = b"+OK\r\n";
 /// A longer reply is not copied, but keeps the buffer.
 const BUFFER_BYTES: usize = 16 << 10;
 /// A reply of such a length prepares the memory for the next.
@@ -57,6 +58,10 @@ impl Buffers {
     #[inline]
     fn fill(&mut self, write: impl FnOnce(&mut BytesMut)) -> Bytes {
         write(&mut self.buffer);
+        if self.buffer[..] == *OK {
+            self.buffer.clear();
+            return Bytes::from_static(OK);
+        }
         self.take().into_boxed_slice().into()
     }
 

@@ -28,9 +28,12 @@ pub struct ShutOut(RefCell<FxHashMap<PartitionId, u32>>);
 impl ShutOut {
     #[inline]
     pub fn includes(&self, order: &Order) -> bool {
-        self.0.borrow().get(&order.partition) == Some(&order.generation)
-            && order.session != Order::RELAYED
-            && !hooks::sabotaged("S16.order")
+        self.has(order.partition, order.generation) && order.session != Order::RELAYED
+    }
+
+    #[inline]
+    pub fn has(&self, partition: PartitionId, generation: u32) -> bool {
+        self.0.borrow().get(&partition) == Some(&generation) && !hooks::sabotaged("S16.order")
     }
 
     pub fn add(&self, order: &Order) {

@@ -12,6 +12,7 @@ use tenure_store::{BUDGET_BYTES, Entry, Keys, Operation, Outcome, Receipt, Refus
 
 use crate::caller::{Remote, ShutOut};
 use crate::execution::{Progress, execute};
+use crate::get::Job;
 use crate::keyspace::StoreKeys;
 use crate::owner::{Neighbour, Owner};
 
@@ -51,10 +52,9 @@ impl<N: Neighbour> Source<N> {
     }
 }
 
-/// Keep it to three words. See [`Made`].
-pub struct Job<N: Neighbour> {
-    owner: Weak<Owner<N>>,
-    source: Source<N>,
+pub struct OrderJob<N: Neighbour> {
+    pub(crate) owner: Weak<Owner<N>>,
+    pub(crate) source: Source<N>,
 }
 
 impl<N: Neighbour> Owner<N> {
@@ -66,7 +66,8 @@ impl<N: Neighbour> Owner<N> {
         } else if let Work::Listening(_) = source.order().work {
             return self.listen(source);
         }
-        self.store.submit(source.order().partition, Job { owner: Rc::downgrade(self), source });
+        self.store
+            .submit(source.order().partition, Job::Whole(OrderJob { owner: Rc::downgrade(self), source }));
     }
 
     #[cold]
@@ -134,7 +135,7 @@ impl<N: Neighbour> Owner<N> {
     }
 }
 
-impl<N: Neighbour> Operation for Job<N> {
+impl<N: Neighbour> Operation for OrderJob<N> {
     #[inline(always)]
     fn key_count(&self) -> usize {
         self.source.order().work.key_count()
@@ -190,9 +191,9 @@ impl<N: Neighbour> Operation for Job<N> {
         }
     }
 
-    #[inline(always)]
-    fn echo(&mut self, entry: Entry<'_>) -> bool {
-        if entry.kind == STRING
+    #[inline(never)]
+    fn echo(&mut self, entry: Option<Entry<'_>>) -> bool {
+        if let Some(entry @ Entry { kind: STRING, .. }) = entry
             && matches!(&self.source.order().work, Work::Call(call) if call.is_get())
             && self.source.made().reply.is_none()
             && let Some(owner) = self.owner.upgrade().filter(|owner| owner.may_run(&self.source))
@@ -201,6 +202,7 @@ impl<N: Neighbour> Operation for Job<N> {
             let made = self.source.made_mut();
             (made.counted_bytes, made.has_succeeded) = (owner.replies.count(reply.len()), true);
             made.reply = Some(reply);
+            owner.count_lookup(true);
             return true;
         }
         false
@@ -217,9 +219,7 @@ impl<N: Neighbour> Operation for Job<N> {
             return keys.undo();
         }
         if progress.is_none() && !order.writes() && matches!(order.work, Work::Call(_) | Work::Question(_)) {
-            (0..order.work.key_count()).for_each(|key| {
-                owner.lookups[usize::from(keys.get(key).is_some())].update(|count| count + 1)
-            });
+            (0..order.work.key_count()).for_each(|key| owner.count_lookup(keys.get(key).is_some()));
         }
         let is_abandoned = match source {
             Source::Neighbour(ordered) => ordered.is_abandoned(),
@@ -303,7 +303,7 @@ impl<N: Neighbour> Operation for Job<N> {
         *self.source.made_mut() = owner.made(reply, None);
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn finish(mut self, outcome: Outcome) {
         let Some(owner) = self.owner.upgrade() else { return };
         match self.source.made_mut().reply.take_if(|_| matches!(outcome, Outcome::Done)) {
@@ -318,7 +318,7 @@ impl<N: Neighbour> Operation for Job<N> {
     }
 }
 
-impl<N: Neighbour> Job<N> {
+impl<N: Neighbour> OrderJob<N> {
     #[cold]
     fn finish_without_reply(mut self, owner: &Owner<N>, outcome: Outcome) {
         let answer = match outcome {

@@ -7,7 +7,7 @@
 //! | `serving`, `caller`, `window` | Reads a caller's orders as there is room, and writes their answers |
 //! | `gateways` | Holds a gateway to what a client may do, and relays its reads of hot keys |
 //! | `overtaking`, `marks`, `recent_writes` | Holds a write that may have come too late, until its front has vouched for it |
-//! | `job`, `listing` | Has the store run an order |
+//! | `get`, `job`, `listing` | Has the store run a brief read or an order |
 //! | `execution` | Applies its work to its keys |
 //! | `listening`, `board` | Tells fronts of messages, and of changes to the keys that their clients wait for |
 //! | `fence` | Voids the writes that their front may have given up on |
@@ -18,6 +18,7 @@ mod caller;
 mod execution;
 mod fence;
 mod gateways;
+mod get;
 mod job;
 mod keyspace;
 mod listening;
@@ -31,5 +32,5 @@ mod serving;
 mod window;
 
 pub use gateways::Trust;
-pub use job::Job;
+pub use get::Job;
 pub use owner::{Neighbour, Owner};

@@ -98,6 +98,11 @@ impl<N: Neighbour> Default for Waiting<N> {
 }
 
 impl<N: Neighbour> Waiting<N> {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.sessions.borrow().is_empty()
+    }
+
     /// A read may pass the writes of other sessions. S33: a script may use any key of its slot.
     #[inline]
     fn bars(&self, order: &Order) -> bool {
@@ -118,7 +123,7 @@ impl<N: Neighbour> Waiting<N> {
 
 impl<N: Neighbour> Owner<N> {
     /// Gives an order its place among those of its keys.
-    #[inline]
+    #[inline(never)]
     pub(crate) fn admit(self: &Rc<Self>, source: Source<N>) {
         let (sender, doubt) = match &source {
             Source::Neighbour(_) => (0, None),

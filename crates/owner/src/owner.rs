@@ -7,12 +7,13 @@ use std::time::Duration;
 use tenure_host::{TimeSlice, spawn};
 use tenure_orders::gauge::Gauge;
 use tenure_orders::news::News;
-use tenure_orders::{Answer, Answered, Layout, Order, Ordered, PartitionId, Scratch};
+use tenure_orders::{Answer, Answered, Item, Layout, Order, Ordered, PartitionId, Roll, Scratch};
 use tenure_store::{Length, Store};
 
 use crate::caller::ShutOut;
 use crate::fence::Fences;
-use crate::job::{Job, Source};
+use crate::get::{GetOf, Job};
+use crate::job::Source;
 use crate::listening::Boards;
 use crate::overtaking::Waiting;
 use crate::recent_writes::RecentWrites;
@@ -27,6 +28,9 @@ pub trait Neighbour: 'static {
     type Ordered: Ordered;
     /// Empties the batch.
     fn settle(&self, batch: &mut Vec<Answered<Self::Ordered>>);
+    fn settle_gets(&self, batch: &mut Vec<GetOf<Self>>);
+    /// S28: the order that a brief read would have been.
+    fn spell_out(&self, get: GetOf<Self>) -> Box<Self::Ordered>;
     fn hear(&self, news: News);
     /// See [`tenure_orders::Listing::MapLife`].
     fn map_life(&self) -> Duration;
@@ -46,6 +50,7 @@ pub struct Owner<N: Neighbour> {
     pub(crate) layout: Layout,
     pub(crate) max_value_bytes: usize,
     pub(crate) scratch: Scratch,
+    pub(crate) roll: Roll,
     pub(crate) boards: Boards,
     pub(crate) fences: Fences,
     pub(crate) recent_writes: RecentWrites,
@@ -62,6 +67,7 @@ pub struct Owner<N: Neighbour> {
     /// The rest is for the neighbour.
     pub(crate) shut_out: ShutOut,
     answers: RefCell<Vec<Answered<N::Ordered>>>,
+    answered_gets: RefCell<Vec<GetOf<N>>>,
     /// What is counted for those, for each [`Length`].
     answered_bytes: [Cell<usize>; 2],
     owes_answers: Cell<bool>,
@@ -72,6 +78,7 @@ impl<N: Neighbour> Owner<N> {
         let owner = Rc::new(Owner {
             max_value_bytes: store.limits().value_bytes,
             scratch: Scratch::default(),
+            roll: Roll::default(),
             lookups: Default::default(),
             boards: Boards::new(layout),
             fences: Fences::new(layout.partitions),
@@ -84,6 +91,7 @@ impl<N: Neighbour> Owner<N> {
             receiving: TimeSlice::default(),
             shut_out: ShutOut::default(),
             answers: RefCell::default(),
+            answered_gets: RefCell::default(),
             answered_bytes: Default::default(),
             owes_answers: Cell::new(false),
             store,
@@ -98,8 +106,20 @@ impl<N: Neighbour> Owner<N> {
 
     /// Takes a batch of the neighbour's orders.
     #[inline]
-    pub fn run(self: &Rc<Self>, batch: &mut Vec<Box<N::Ordered>>) {
-        self.store.together(|| batch.drain(..).for_each(|ordered| self.admit(Source::Neighbour(ordered))));
+    pub fn run(self: &Rc<Self>, batch: &mut Vec<Item<N::Ordered>>) {
+        self.store.together(|| {
+            for item in batch.drain(..) {
+                match item {
+                    Item::Get(get) => self.admit_get(get),
+                    Item::Order(ordered) => self.admit(Source::Neighbour(ordered)),
+                }
+            }
+        });
+    }
+
+    #[inline]
+    pub(crate) fn count_lookup(&self, is_present: bool) {
+        self.lookups[usize::from(is_present)].update(|count| count + 1);
     }
 
     /// As soon as the store has begun to serve the partition.
@@ -122,8 +142,19 @@ impl<N: Neighbour> Owner<N> {
     #[inline(always)]
     pub(crate) fn answer_neighbour(&self, answered: Answered<N::Ordered>, counted_bytes: u32) {
         self.answers.borrow_mut().push(answered);
-        if let Some(length) = Length::of(counted_bytes as usize) {
-            self.answered_bytes[length as usize].update(|bytes| bytes + counted_bytes as usize);
+        self.note_answered(counted_bytes as usize);
+    }
+
+    #[inline(always)]
+    pub(crate) fn answer_get(&self, get: GetOf<N>) {
+        self.note_answered(get.reply.as_deref().map_or(0, <[u8]>::len));
+        self.answered_gets.borrow_mut().push(get);
+    }
+
+    #[inline(always)]
+    fn note_answered(&self, reply_bytes: usize) {
+        if let Some(length) = Length::of(reply_bytes) {
+            self.answered_bytes[length as usize].update(|bytes| bytes + reply_bytes);
         }
         if !self.owes_answers.replace(true) {
             self.boards.hall.has_output.notify();
@@ -131,15 +162,17 @@ impl<N: Neighbour> Owner<N> {
     }
 
     async fn hand_back_answers(self: Rc<Self>) {
-        let (mut batch, hall) = (Vec::new(), &self.boards.hall);
+        let (mut batch, mut gets, hall) = (Vec::new(), Vec::new(), &self.boards.hall);
         loop {
             hall.has_output
                 .until(|| self.owes_answers.take() || !hall.for_neighbour.borrow().is_empty())
                 .await;
             hall.for_neighbour.take().into_iter().for_each(|news| self.neighbour.hear(news));
             std::mem::swap(&mut batch, &mut self.answers.borrow_mut());
+            std::mem::swap(&mut gets, &mut self.answered_gets.borrow_mut());
             // The neighbour counts them from here on.
             self.replies.release(self.answered_bytes.each_ref().map(Cell::take));
+            self.neighbour.settle_gets(&mut gets);
             self.neighbour.settle(&mut batch);
         }
     }

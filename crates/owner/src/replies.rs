@@ -39,13 +39,21 @@ impl Replies {
     pub fn count(&self, bytes: usize) -> u32 {
         let Some(length) = Length::of(bytes) else { return 0 };
         self.made_bytes[length as usize].update(|made| made + bytes);
-        self.set_gates();
+        // Below the lowest limit, no gate is shut.
+        if self.made_bytes() + self.draining_bytes.get() >= SHORT_BYTES {
+            self.set_gates();
+        }
         bytes as u32
     }
 
     #[inline]
     pub fn charge_for(self: &Rc<Self>, counted_bytes: u32) -> Option<ReplyCharge> {
         (counted_bytes > 0).then(|| ReplyCharge { replies: self.clone(), bytes: counted_bytes as usize })
+    }
+
+    /// Stops counting a reply of this length.
+    pub fn release_one(self: &Rc<Self>, bytes: usize) {
+        drop(Length::of(bytes).map(|_| ReplyCharge { replies: self.clone(), bytes }));
     }
 
     /// Stops counting this many bytes of each [`Length`].

@@ -49,7 +49,7 @@ pub use cycle::Urgency;
 pub use error::Error;
 pub use expiry::{Overdue, Review};
 pub use geometry::{KeyHash, Limits};
-pub use index::{Clue, Footprint, Found, Listed, MOST_KEYS, Nominee, PinnedPage, QuickLookup};
+pub use index::{Clue, Footprint, Found, Holders, Listed, MOST_KEYS, Nominee, PinnedPage, QuickLookup};
 pub use log::{Key, Write};
 pub use migrate::{Migrated, copy_indices, migrate, migrate_laggard};
 pub use partition::{Partition, Site, Value};

@@ -119,10 +119,7 @@ impl Pool {
 
     /// Whether reads that wait for `member` should go to another of `holders`.
     pub fn is_worth_leaving(&self, member: MemberId, holders: &[MemberId]) -> bool {
-        let is_failing = |member| {
-            let drawbacks = self.drawbacks(member);
-            drawbacks.health != Health::Sound || drawbacks.is_stalled
-        };
+        let is_failing = |member| self.drawbacks(member).is_stalled_or_unsound();
         self.health(member) != Health::Sound || is_failing(member) && !holders.iter().copied().all(is_failing)
     }
 

@@ -15,7 +15,7 @@ mod value;
 
 pub use element::{Element, MalformedReply};
 pub use integer::parse_integer;
-pub use parser::{Limits, MAX_LINE_BYTES, Outlook, ParseError, Parser};
+pub use parser::{Limits, MAX_LINE_BYTES, Outlook, ParseError, Parser, split_get};
 pub use reply::{Protocol, Reply};
 pub use request::{Request, write_request};
 pub use slot::{SLOT_COUNT, key_slot};

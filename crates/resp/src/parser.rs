@@ -104,6 +104,11 @@ impl Parser {
         self.limits = limits;
     }
 
+    #[inline]
+    pub fn is_between_requests(&self) -> bool {
+        matches!(self.state, State::Between)
+    }
+
     /// For the `input` in which [`Parser::parse`] has just found no whole request.
     pub fn outlook(&self, input: &[u8]) -> Outlook {
         let State::Arguments { offset, left } = self.state else {
@@ -208,6 +213,19 @@ impl Parser {
         let line = input.split_to(searched + found + 1);
         inline::split_words(&line).map(Some).ok_or(ParseError::UnbalancedQuotes)
     }
+}
+
+/// If `input` begins with a whole `GET` of a key of at most 255 bytes: that key, and what follows the request.
+#[inline(always)]
+pub fn split_get(input: &[u8]) -> Option<(&[u8], &[u8])> {
+    const UPPER_CASE: u32 = u32::from_le_bytes([!0x20, !0x20, !0x20, !0]);
+    let (name, rest) = input.strip_prefix(b"*2\r\n$3\r\n")?.split_first_chunk()?;
+    let rest = rest
+        .strip_prefix(b"\n")
+        .filter(|_| (u32::from_le_bytes(*name) & UPPER_CASE).to_le_bytes() == *b"GET\r")?;
+    let (start, end) = bulk_bounds(rest, 0).ok()?.filter(|(start, end)| end - start <= u8::MAX.into())?;
+    let (argument, after) = rest.split_at_checked(end)?;
+    Some((&argument[start..], after.strip_prefix(b"\r\n")?))
 }
 
 /// Where the content of the bulk string at `offset` starts and ends, once its header has arrived.

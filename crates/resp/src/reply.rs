@@ -98,6 +98,21 @@ impl<'a> Reply<'a> {
         Some(reply)
     }
 
+    /// What precedes the content of a bulk string, and its length. `None` if the content is very long.
+    #[inline]
+    pub fn bulk_head(length: usize) -> Option<([u8; 8], usize)> {
+        short_header(b'$', length)
+    }
+
+    /// [`Self::null`], in the same form.
+    #[inline]
+    pub fn null_head(protocol: Protocol) -> ([u8; 8], usize) {
+        match protocol {
+            Protocol::Resp2 => (*b"$-1\r\n   ", 5),
+            Protocol::Resp3 => (*b"_\r\n     ", 3),
+        }
+    }
+
     /// For a bulk string whose content, and then [`Self::BULK_END`], are sent from elsewhere.
     #[inline]
     pub fn bulk_header(&mut self, length: usize) {

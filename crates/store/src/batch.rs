@@ -33,7 +33,7 @@ pub(crate) struct Batch<O> {
     /// Every (session, key) among the jobs, hashed. A collision only makes a job wait needlessly.
     involved: FxHashSet<u64>,
     /// Has a bit for each key of the writes and the jobs, which spares most reads a look at the tables.
-    filter: [u64; 4],
+    filter: [u64; 16],
 }
 
 impl<O> Default for Batch<O> {
@@ -61,7 +61,7 @@ fn is_of(write: &Write, hash: KeyHash, key: &[u8]) -> bool {
 
 #[inline]
 fn word_and_bit(hash: KeyHash) -> (usize, u64) {
-    (hash.full as usize / 64 % 4, 1 << (hash.full % 64))
+    (hash.full as usize / 64 % 16, 1 << (hash.full % 64))
 }
 
 impl<O: Operation> Batch<O> {

@@ -23,19 +23,28 @@ pub(crate) struct Unconfirmed<O> {
     pub jobs: VecDeque<Job<O>>,
     /// For each batch in flight: this many of the first arrived before it left, and do not depend on it.
     before_batches: Vec<usize>,
+    /// The next most likely goes right behind it.
+    last_inserted: usize,
     is_listed: bool,
 }
 
 impl<O> Default for Unconfirmed<O> {
     fn default() -> Self {
-        Unconfirmed { jobs: VecDeque::new(), before_batches: Vec::new(), is_listed: false }
+        Unconfirmed { jobs: VecDeque::new(), before_batches: Vec::new(), last_inserted: 0, is_listed: false }
     }
 }
 
 impl<O: Operation> Unconfirmed<O> {
     /// A job that had to load goes ahead of those that arrived meanwhile, or it would wait for their confirmation too.
     fn insert(&mut self, job: Job<O>) {
-        let position = self.jobs.partition_point(|other| other.arrived <= job.arrived);
+        let is_ahead = |other: &Job<O>| other.arrived <= job.arrived;
+        let neighbours = [0, 1].map(|step| self.jobs.get(self.last_inserted + step).map(is_ahead));
+        let position = match neighbours {
+            [Some(true), None | Some(false)] => self.last_inserted + 1,
+            _ if self.jobs.back().is_none_or(is_ahead) => self.jobs.len(),
+            _ => self.jobs.partition_point(is_ahead),
+        };
+        self.last_inserted = position;
         self.before_batches.iter_mut().for_each(|count| *count += usize::from(position < *count));
         self.jobs.insert(position, job);
     }

@@ -8,7 +8,7 @@ use tenure_partition::{Key, Partition};
 
 use crate::budget::Cache;
 use crate::clock::Origin;
-use crate::job::Job;
+use crate::job::{Job, JobState};
 use crate::keys::{Change, Entry, Keys, Stored};
 use crate::meter::{CHEAP_BYTES, Meter};
 use crate::ownership::{Finished, Ownership, Queues};
@@ -85,7 +85,9 @@ impl<O: Operation> Ownership<O> {
         {
             match cached.seen {
                 Seen::Uncached => return Err(Delay::Loads(Missing::from_buf_and_len([0; _], 1))),
-                Seen::Committed(Some(entry)) if self.may_echo(&entry) && job.work.echo(entry) => {
+                Seen::Committed(entry)
+                    if entry.is_none_or(|it| it.deadline_ms.is_none()) && self.echo(job, entry) =>
+                {
                     return Ok(Dependency::None);
                 }
                 _ => {}
@@ -101,10 +103,10 @@ impl<O: Operation> Ownership<O> {
     }
 
     #[inline(always)]
-    fn may_echo(&self, entry: &Entry<'_>) -> bool {
-        entry.deadline_ms.is_none()
-            && !is_worth_sharing(entry.value)
+    fn echo(&self, job: &mut Job<O>, entry: Option<Entry<'_>>) -> bool {
+        entry.is_none_or(|entry| !is_worth_sharing(entry.value))
             && !self.shared.outlet.is_shut(Length::Short)
+            && job.work.echo(entry)
     }
 
     #[inline(never)]
@@ -155,6 +157,12 @@ impl<O: Operation> Ownership<O> {
         if time.get().is_some() && !clock.is_confirmed(job.arrived) {
             return Err(Delay::Time);
         }
+        if let ([only], [Change::None]) = (&*stored, &*changes)
+            && job.access == Access::Read
+            && self.echo(job, only.entry)
+        {
+            return Ok(if hooks::sabotaged("S4.dependent") { Dependency::None } else { dependency });
+        }
 
         let versions = &self.shared.versions;
         let holder = match stored {
@@ -163,12 +171,12 @@ impl<O: Operation> Ownership<O> {
             }
             _ => None,
         };
-        let (firsts, meter) = (&job.firsts, Meter::cheap(self.shared.wary_until.get()));
+        let (JobState { work, firsts, serial, .. }, meter) =
+            (&mut **job, Meter::cheap(self.shared.wary_until.get()));
         let precedes = stored.iter().any(|stored| stored.identity.is_none());
         let pending =
             (!precedes || hooks::sabotaged("S19.pending")).then_some((&queues.staged, &queues.flying));
-        let shelf =
-            Shelf { ownership: self, pending, pinned: None, values: cached.values, serial: job.serial };
+        let shelf = Shelf { ownership: self, pending, pinned: None, values: cached.values, serial: *serial };
         let mut keys = Keys {
             stored,
             changes,
@@ -187,7 +195,7 @@ impl<O: Operation> Ownership<O> {
             meter,
             progress: None,
         };
-        job.work.execute(&mut keys);
+        work.execute(&mut keys);
         keys.meter.overrun().inspect(|&until| self.shared.wary_until.set(until));
         if keys.pages.has_missed() {
             // The job's lines do not guard the pages of a head that is being replaced.
@@ -195,7 +203,7 @@ impl<O: Operation> Ownership<O> {
         }
         if keys.progress.is_some()
             || keys.meter.put_bytes > CHEAP_BYTES
-            || self.shared.outlet.bars(|| job.work.reply_bytes())
+            || self.shared.outlet.bars(|| work.reply_bytes())
         {
             return Err(Delay::Costly);
         }

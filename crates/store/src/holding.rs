@@ -7,7 +7,7 @@ use std::time::Duration;
 use tenure_host::{hooks, now, spawn};
 use tenure_partition::Error;
 
-use crate::job::Job;
+use crate::job::{Job, JobState};
 use crate::ownership::{Finished, Ownership, Queues};
 use crate::receipts::Ledger;
 use crate::upkeep::TICK;
@@ -187,6 +187,6 @@ impl<O: Operation> Ownership<O> {
         self.fenced().inspect(|partition| partition.abandon());
         self.shared.cache.borrow_mut().values.forget(self.number);
         let held = std::mem::take(&mut self.queues.borrow_mut().held);
-        held.into_iter().for_each(|job| job.finish(&Outcome::NotOwner));
+        held.into_iter().for_each(|job| JobState::finish(job, &Outcome::NotOwner));
     }
 }

@@ -48,7 +48,10 @@ impl<O: Operation> Intake<O> {
             return ownership.submit(job);
         }
         let only_hash = job.only_hash();
-        only_hash.inspect(|hash| shared.cache.borrow().values.prefetch_slot(ownership.number, hash.full));
+        if let Some(hash) = only_hash {
+            shared.cache.borrow().values.prefetch_slot(ownership.number, hash.full);
+            ownership.queues.borrow().lines.prefetch(hash);
+        }
         self.jobs.borrow_mut().push_back((ownership, job));
         if only_hash.is_none() || self.jobs.borrow().len() >= JOBS_AT_ONCE {
             self.start_all(shared);

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures_channel::oneshot;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
+use tenure_host::Recycled;
 use tenure_partition::{Key, KeyHash, Site};
 use tenure_pool::Moment;
 
@@ -44,7 +45,7 @@ pub(crate) struct Widened<O> {
 }
 
 /// Boxed, because it passes through about ten hands and queues.
-pub(crate) type Job<O> = Box<JobState<O>>;
+pub(crate) type Job<O> = Recycled<JobState<O>>;
 
 pub(crate) struct JobState<O> {
     pub work: Work<O>,
@@ -73,36 +74,38 @@ pub(crate) struct JobState<O> {
 impl<O: Operation> JobState<O> {
     #[inline(always)]
     pub fn new(work: Work<O>, site: &Site, serial: u64, submitted_tick: u32, arrived: Moment) -> Job<O> {
-        let (hashes, firsts, longest) = if work.key_count() == 1 {
-            let key = work.key(0);
-            (SmallVec::from_buf([site.hash_in(key, work.is_hidden(0))]), Box::default(), key.len())
-        } else {
-            name_several(&work, site)
-        };
-        let limit = site.limits().key_bytes;
-        let refusal = (longest > limit).then(|| Box::new(Refusal::TooLarge { what: "the key", limit }));
-        let (access, session) = (work.access(), work.session());
-        let is_news = work.is_client_read(access);
-        let sending = work.sending();
-        Box::write(
-            Box::new_uninit(),
-            JobState {
-                work,
-                access,
-                session,
-                serial,
-                submitted_tick,
-                was_undone: false,
-                arrived,
-                hashes,
-                firsts,
-                refusal,
-                puts: false,
-                is_news,
-                has_sender: sending.is_some(),
-                may_have_run: sending.is_some_and(|sending| sending.is_repeat),
-            },
-        )
+        let (access, sending) = (work.access(), work.sending());
+        let mut job = Recycled::with(|| JobState {
+            access,
+            session: work.session(),
+            serial,
+            submitted_tick,
+            was_undone: false,
+            arrived,
+            hashes: SmallVec::from_buf([site.hash_in(work.key(0), work.is_hidden(0))]),
+            firsts: Box::default(),
+            refusal: None,
+            puts: false,
+            is_news: work.is_client_read(access),
+            has_sender: sending.is_some(),
+            may_have_run: sending.is_some_and(|sending| sending.is_repeat),
+            work,
+        });
+        if job.work.key_count() > 1 || job.work.key(0).len() > site.limits().key_bytes {
+            job.name_all_keys(site);
+        }
+        job
+    }
+
+    #[inline(never)]
+    fn name_all_keys(&mut self, site: &Site) {
+        let (work, limit) = (&self.work, site.limits().key_bytes);
+        let hash = |number| site.hash_in(work.key(number), work.is_hidden(number));
+        self.hashes.extend((1..work.key_count()).map(hash));
+        self.firsts = first_occurrences(work, &self.hashes);
+        if (0..work.key_count()).any(|number| work.key(number).len() > limit) {
+            self.refuse(Refusal::TooLarge { what: "the key", limit });
+        }
     }
 
     /// Most jobs have none, and need not look at their operation to know.
@@ -143,11 +146,11 @@ impl<O: Operation> JobState<O> {
         self.refusal = Some(Box::new(refusal));
     }
 
-    #[inline]
-    pub fn finish(self, outcome: &Outcome) {
-        match (&self.refusal, outcome) {
-            (None, Outcome::Done) => self.work.finish(Outcome::Done),
-            _ => self.fail(outcome.clone()),
+    #[inline(always)]
+    pub fn finish(job: Job<O>, outcome: &Outcome) {
+        match (&job.refusal, outcome) {
+            (None, Outcome::Done) => job.into_inner().work.finish(Outcome::Done),
+            _ => job.into_inner().fail(outcome.clone()),
         }
     }
 
@@ -161,19 +164,6 @@ impl<O: Operation> JobState<O> {
             (_, outcome) => self.work.finish(outcome),
         }
     }
-}
-
-/// The keys' hashes and first occurrences, and the length of the longest.
-#[inline(never)]
-fn name_several(work: &impl Operation, site: &Site) -> (SmallVec<[KeyHash; 1]>, Box<[u32]>, usize) {
-    let mut longest = 0;
-    let hash = |number| {
-        longest = longest.max(work.key(number).len());
-        site.hash_in(work.key(number), work.is_hidden(number))
-    };
-    let hashes: SmallVec<_> = (0..work.key_count()).map(hash).collect();
-    let firsts = first_occurrences(work, &hashes);
-    (hashes, firsts, longest)
 }
 
 fn first_occurrences(work: &impl Operation, hashes: &[KeyHash]) -> Box<[u32]> {
@@ -320,7 +310,7 @@ impl<O: Operation> Operation for Work<O> {
     }
 
     #[inline(always)]
-    fn echo(&mut self, entry: Entry<'_>) -> bool {
+    fn echo(&mut self, entry: Option<Entry<'_>>) -> bool {
         if let Work::Client(operation) = self { operation.echo(entry) } else { false }
     }
 

@@ -10,11 +10,11 @@ use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::task::{Context, Poll};
 
-use futures_util::FutureExt;
+use bytes::Bytes;
 use futures_util::future::{Either, select};
 use tenure_cache::{Served, prefetch};
 use tenure_host::{Signal, hooks, sleep, spawn};
-use tenure_partition::{Clue, Error, Found, Key, KeyHash, Nominee, Partition, QuickLookup};
+use tenure_partition::{Clue, Error, Found, Holders, Key, KeyHash, Nominee, Partition, QuickLookup};
 use tenure_pool::Pool;
 use tenure_verbs::Read;
 
@@ -24,13 +24,13 @@ use crate::lines::{Place, Waiter};
 use crate::meter::CHEAP_BYTES;
 use crate::ownership::Ownership;
 use crate::stats::count;
-use crate::{Operation, Refusal};
+use crate::{Entry, Operation, Refusal};
 
 const WORK_OF_A_LOAD: usize = 2;
 /// After a key with a deadline, this many loads are expected to find others.
 const TIMED_LOADS: u32 = 64;
 /// About as many misses as a core can have under way.
-pub(crate) const LOOKUPS_AT_ONCE: usize = 16;
+const LOOKUPS_AT_ONCE: usize = 16;
 /// A value that is not in fragments is no longer than this.
 pub(crate) const ONE_RECORD_BYTES: usize = 16 << 10;
 
@@ -39,6 +39,13 @@ struct Load<O> {
     waiter: Waiter,
     hash: KeyHash,
     wish: Wish,
+}
+
+impl<O> Clone for Load<O> {
+    #[inline(always)]
+    fn clone(&self) -> Self {
+        Load { ownership: self.ownership.clone(), ..*self }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -143,15 +150,15 @@ fn enqueue<O>(by_member: &mut ByMember<O>, reading: Reading<O>) {
 
 /// Takes a few loads at a time through each step of their lookups, so that they wait for memory together.
 fn begin_all<O: Operation>(wanted: &mut Vec<Load<O>>, mut keep: impl FnMut(Reading<O>)) {
-    let mut wanted = wanted.drain(..);
-    while wanted.len() > 0 {
-        let group = &wanted.as_slice()[..wanted.len().min(LOOKUPS_AT_ONCE)];
+    let holders = &mut Holders::default();
+    for group in wanted.chunks(LOOKUPS_AT_ONCE) {
         let clues = &mut [Clue::default(); LOOKUPS_AT_ONCE][..group.len()];
         group.iter().for_each(|load| load.partition().prefetch_index(load.hash));
         group.iter().zip(&mut *clues).for_each(|(load, clue)| *clue = load.clue());
         group.iter().zip(&mut *clues).for_each(|(load, clue)| load.partition().follow(clue));
-        clues.iter().zip(&mut wanted).for_each(|(&clue, load)| load.begin(clue, &mut keep));
+        clues.iter().zip(group).for_each(|(&clue, load)| load.begin(clue, holders, &mut keep));
     }
+    wanted.clear();
 }
 
 /// C10: the reads that wait for a memory node go to the other copy, once it has proved far slower than that.
@@ -174,14 +181,21 @@ fn take_answers<O: Operation>(
     second_reads: &mut Vec<Reading<O>>,
     context: &mut Context<'_>,
 ) {
-    while let Some(Poll::Ready(answer)) = readings.front_mut().map(|first| first.read.poll_unpin(context)) {
+    while let Some(Poll::Ready(answer)) = readings.front_mut().map(|first| first.read.poll_received(context))
+    {
         prefetch_ends(readings);
-        let Reading { load, nominee, .. } = readings.pop_front().expect("it has just answered");
-        let quick_lookup = answer.map_or(QuickLookup::Unsure, |record| {
-            let queues = load.ownership.queues.borrow();
-            load.partition().verify(queues.lines.key_of(load.waiter), load.hash, nominee, record)
-        });
-        load.go_on(quick_lookup, |reading| second_reads.push(reading));
+        let Reading { load, nominee, .. } = &readings[0];
+        match answer {
+            Ok(record) => {
+                let queues = load.ownership.queues.borrow();
+                let next =
+                    load.partition().verify(queues.lines.key_of(load.waiter), load.hash, nominee, &record);
+                drop(queues);
+                load.go_on(next, |value| record.keep(value), |reading| second_reads.push(reading));
+            }
+            Err(_) => load.take_own_task(),
+        }
+        readings.pop_front();
     }
 }
 
@@ -195,6 +209,7 @@ fn prefetch_ends<O: Operation>(readings: &VecDeque<Reading<O>>) {
             step(read);
         }
     };
+    readings.get(1).inspect(|next| next.read.prefetch());
     at(1, |read| read.work.prefetch());
     at(2, |read| prefetch(&**read));
 }
@@ -242,17 +257,21 @@ impl<O: Operation> Ownership<O> {
     }
 
     /// `is_current`: no write of the key has committed since the load began (S6).
-    #[inline]
     pub fn tell_cache(&self, key: &[u8], hash: KeyHash, found: &Found, is_current: bool) {
+        self.offer_to_cache(key, hash, &found.map(entry_of), is_current);
+    }
+
+    #[inline(always)]
+    fn offer_to_cache(&self, key: &[u8], hash: KeyHash, found: &Found<Entry<'_>>, is_current: bool) {
         let (cache, counters) = (&mut *self.shared.cache.borrow_mut(), &self.shared.counters);
         count(&counters.read_verbs, found.verbs);
         if found.left_out_bytes > 0 {
             return;
         }
-        let found_bytes = found.value.as_ref().map(|value| (key.len() + value.bytes.len()) as u32);
+        let found_bytes = found.value.map(|entry| (key.len() + entry.value.len()) as u32);
         cache.split.record(hash.full, found_bytes, found.served);
-        if let Some(value) = found.value.as_ref().filter(|_| is_current && self.serving().is_some()) {
-            cache.values.offer(self.number, hash.full, key, entry_of(value));
+        if let Some(entry) = found.value.filter(|_| is_current && self.serving().is_some()) {
+            cache.values.offer(self.number, hash.full, key, entry);
         }
         match found.served {
             Served::Missed => count(&counters.misses, 1),
@@ -268,32 +287,41 @@ impl<O: Operation> Load<O> {
 
     #[inline]
     fn clue(&self) -> Clue {
-        self.partition().clue(self.ownership.queues.borrow().lines.key_of(self.waiter), self.hash)
+        let lines = &self.ownership.queues.borrow().lines;
+        self.partition().clue(|| lines.key_of(self.waiter), self.hash)
     }
 
     #[inline(always)]
-    fn begin(self, clue: Clue, keep: impl FnOnce(Reading<O>)) {
+    fn begin(&self, clue: Clue, holders: &mut Holders, keep: impl FnOnce(Reading<O>)) {
         // C12: the confirmation travels with the read.
         let moment = self.ownership.shared.pool.moment();
         if self.ownership.last_load.replace(moment) != moment {
             self.partition().confirm(moment);
         }
-        let quick_lookup = self.partition().quick_lookup(clue);
-        self.go_on(quick_lookup, keep);
+        let quick_lookup = self.partition().quick_lookup(clue, holders);
+        self.go_on(quick_lookup, Bytes::copy_from_slice, keep);
     }
 
+    /// `share` makes a value outlast the lookup.
     #[inline(always)]
-    fn go_on(self, quick_lookup: QuickLookup, keep: impl FnOnce(Reading<O>)) {
+    fn go_on(
+        &self,
+        quick_lookup: QuickLookup<'_>,
+        share: impl Fn(&[u8]) -> Bytes,
+        keep: impl FnOnce(Reading<O>),
+    ) {
         match quick_lookup {
-            QuickLookup::Reading(nominee, read) => keep(Reading { load: self, nominee, read, is_old: false }),
-            QuickLookup::Settled(ref found) => self.end(found),
+            QuickLookup::Reading(nominee, read) => {
+                keep(Reading { load: self.clone(), nominee, read, is_old: false })
+            }
+            QuickLookup::Settled(ref found) => self.end(found, &share),
             QuickLookup::Unsure => self.take_own_task(),
         }
     }
 
     #[cold]
-    fn take_own_task(self) {
-        spawn(self.persevere());
+    fn take_own_task(&self) {
+        spawn(self.clone().persevere());
     }
 
     /// Tries until the key is found, proves unreadable, or is no longer awaited.
@@ -301,11 +329,16 @@ impl<O: Operation> Load<O> {
         let key = Key::from_slice(self.ownership.queues.borrow().lines.key_of(self.waiter));
         let fetch = self.ownership.fetch(self.partition(), &key, self.hash, self.wish.most_bytes as usize);
         match self.while_awaited(fetch).await {
-            Some(Ok(found)) => self.end(&found),
+            Some(Ok(found)) => {
+                let share =
+                    |_: &[u8]| found.value.as_ref().map_or_else(Bytes::new, |value| value.bytes.clone());
+                self.end(&found.map(entry_of), &share)
+            }
             failed => self.ownership.end_load(
                 self.partition(),
-                (self.waiter, self.hash),
+                self.waiter,
                 failed.and_then(Result::err).map(Err),
+                &Bytes::copy_from_slice,
             ),
         }
     }
@@ -321,19 +354,19 @@ impl<O: Operation> Load<O> {
         .await
     }
 
-    fn end(&self, found: &Found) {
+    fn end(&self, found: &Found<Entry<'_>>, share: &dyn Fn(&[u8]) -> Bytes) {
         if self.wish.for_client {
             if found.value.as_ref().is_some_and(|value| value.deadline_ms.is_some()) {
                 self.ownership.loads.upgrade().inspect(|loads| loads.timed_loads.set(TIMED_LOADS));
             }
             let lines = &self.ownership.queues.borrow().lines;
-            self.ownership.tell_cache(
+            self.ownership.offer_to_cache(
                 lines.key_of(self.waiter),
                 self.hash,
                 found,
                 !lines.is_overtaken(self.waiter),
             );
         }
-        self.ownership.end_load(self.partition(), (self.waiter, self.hash), Some(Ok(found)));
+        self.ownership.end_load(self.partition(), self.waiter, Some(Ok(found)), share);
     }
 }

@@ -18,7 +18,9 @@ pub enum Access {
 /// An atomic step on some keys of one partition.
 ///
 /// The operations of one session on one key take effect, and finish, in the order of their submission.
+/// One of at most four words needs no allocation.
 pub trait Operation: 'static {
+    /// At least one.
     fn key_count(&self) -> usize;
     /// A key may come more than once.
     fn key(&self, number: usize) -> &[u8];
@@ -53,9 +55,9 @@ pub trait Operation: 'static {
     /// Keeps its reply to itself until it is finished. It may be called again, and then only the last call
     /// counts. It must not call the store. If it can take long, it must ask [`Keys::must_stop`] between steps.
     fn execute(&mut self, keys: &mut Keys<'_>);
-    /// Offered to a read of one key that is present. If it needs nothing but that entry, it may say that this stands
+    /// Offered to a read of one key, unless its value is long. If it needs nothing but that entry, it may say that this stands
     /// for a call of `execute`.
-    fn echo(&mut self, _entry: Entry<'_>) -> bool {
+    fn echo(&mut self, _entry: Option<Entry<'_>>) -> bool {
         false
     }
     /// Of the reply that it keeps.

@@ -13,9 +13,9 @@ use crate::batch::Batch;
 use crate::confirmation::{Confirmations, Unconfirmed};
 use crate::feed::Feed;
 use crate::flight::Flight;
-use crate::job::Job;
+use crate::job::{Job, JobState};
 use crate::lines::Lines;
-use crate::loads::{LOOKUPS_AT_ONCE, Loads};
+use crate::loads::Loads;
 use crate::pages::Paging;
 use crate::receipts::Receipts;
 use crate::store::{Inner, Shared};
@@ -101,16 +101,16 @@ impl<O: Operation> Finished<O> {
     #[inline(always)]
     pub fn tell(&mut self, outcome: &Outcome) {
         if let Some(first) = self.0.take() {
-            first.finish(outcome);
+            JobState::finish(first, outcome);
             self.1.iter_mut().for_each(|rest| tell_all(rest, outcome));
         }
     }
 }
 
 fn tell_all<O: Operation>(jobs: &mut SmallVec<[Job<O>; USUAL_FINISHED]>, outcome: &Outcome) {
-    jobs.iter().take(LOOKUPS_AT_ONCE).for_each(|job| prefetch(&**job));
-    jobs.iter().take(LOOKUPS_AT_ONCE).for_each(|job| job.work.prefetch());
-    jobs.drain(..).for_each(|job| job.finish(outcome));
+    jobs.iter().for_each(|job| prefetch(&**job));
+    jobs.iter().for_each(|job| job.work.prefetch());
+    jobs.drain(..).for_each(|job| JobState::finish(job, outcome));
 }
 
 impl<O: Operation> Extend<Job<O>> for Finished<O> {

@@ -148,12 +148,12 @@ impl<O: Operation> Store<O> {
         store
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn submit(&self, partition: PartitionId, operation: O) {
         self.submit_work(partition, Work::Client(operation));
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn submit_work(&self, partition: PartitionId, work: Work<O>) {
         let Some(ownership) = self.ownership(partition) else { return work.finish(Outcome::NotOwner) };
         count(&ownership.requests, 1);

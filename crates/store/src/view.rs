@@ -123,7 +123,7 @@ impl<'a, O: Operation> View<'a, '_, O> {
         missing: &mut Missing,
         may_precede: bool,
     ) -> Dependency {
-        let mut dependency = Dependency::None;
+        let (job, mut dependency) = (&mut **job, Dependency::None);
         for (number, (&hash, stored)) in job.hashes[..stored.len()].iter().zip(stored).enumerate() {
             stored.identity = Some(self.ownership.identity(hash));
             if job.access == Access::Overwrite || !job.is_first(number) || job.refusal.is_some() {

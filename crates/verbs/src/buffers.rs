@@ -40,6 +40,11 @@ impl Inbox {
         Ok(count)
     }
 
+    /// The next read is of about this much at most, but for a longer message.
+    pub fn curb(&mut self, bytes: usize) {
+        self.appetite = self.appetite.min(bytes);
+    }
+
     pub fn has_room(&self) -> bool {
         self.bytes.len() < self.bytes.capacity()
     }

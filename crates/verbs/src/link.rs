@@ -5,6 +5,7 @@
 
 mod cadence;
 mod connection;
+mod received;
 mod trials;
 mod window;
 
@@ -19,6 +20,7 @@ use tenure_host::{Instant, Stream};
 
 pub use self::cadence::Cadence;
 use self::connection::{Answer, Connection};
+pub use self::received::Received;
 use crate::wire::Verb;
 use crate::{ConnectError, Greeting, Secrets, handshake};
 
@@ -111,7 +113,7 @@ impl Link {
     /// link's unanswered ones. The bytes share a receive buffer: copy what is kept for long.
     #[inline]
     pub fn read(&self, address: u64, length: u32) -> Read {
-        Read(self.issue(Verb::Read, address, length, &[], Bytes::new()))
+        Read(Outstanding { tag: Some(self.0.connection.queue_read(address, length)), link: self.clone() })
     }
 
     /// Whether one more read would leave the link's queue short, and overtake nobody who awaits a turn.
@@ -189,7 +191,7 @@ impl Link {
 
     fn issue(&self, verb: Verb, address: u64, length: u32, expected: &[u8], new: Bytes) -> Outstanding {
         Outstanding {
-            tag: Some(self.0.connection.queue(verb, address, length, expected, new)),
+            tag: Some(self.0.connection.queue_mutation(verb, address, length, expected, new)),
             link: self.clone(),
         }
     }
@@ -198,12 +200,26 @@ impl Link {
 /// The future of [`Link::read`].
 pub struct Read(Outstanding);
 
+impl Read {
+    /// For bytes that are only to be looked at.
+    #[inline]
+    pub fn poll_received(&mut self, context: &mut Context<'_>) -> Poll<Result<Received, LinkLost>> {
+        self.0.poll_unpin(context).map_ok(|answer| answer.bytes)
+    }
+
+    /// Of its answer, if that has come.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.0.tag.inspect(|&tag| self.0.link.0.connection.prefetch_answer(tag));
+    }
+}
+
 impl Future for Read {
     type Output = Result<Bytes, LinkLost>;
 
     #[inline]
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        self.0.poll_unpin(context).map_ok(|answer| answer.bytes)
+        self.0.poll_unpin(context).map_ok(|answer| answer.bytes.keep(&answer.bytes))
     }
 }
 
@@ -216,6 +232,7 @@ struct Outstanding {
 impl Future for Outstanding {
     type Output = Result<Answer, LinkLost>;
 
+    #[inline]
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let answer = self.link.0.connection.poll_answer(self.tag.expect("polled after its end"), context);
         if answer.is_ready() {

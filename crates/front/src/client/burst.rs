@@ -61,6 +61,15 @@ impl Burst {
         }
     }
 
+    /// For a run of reads.
+    #[inline]
+    pub fn note_reads(&self, slots: impl Iterator<Item = u16>, last_slot: u16) {
+        slots
+            .take_while(|_| self.written_slot.get().is_some())
+            .for_each(|slot| self.note_admitted(slot, false));
+        self.last_slot.set(last_slot);
+    }
+
     /// Whether a request for this slot must be taken on, wherever the slot has gone. redis-rs's pipelines have one slot.
     pub fn keeps(&self, slot: u16) -> bool {
         let keeps = self.written_slot.get() == Some(slot);

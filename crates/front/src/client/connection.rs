@@ -311,15 +311,27 @@ impl Connection {
         if output.is_empty() && matches!(self.intake.get(), Intake::Barrier) {
             self.intake.set(Intake::Open);
         }
-        // When the front has too many requests, or expects too much of them, each connection gets one at a time.
-        let requests = &self.flight.requests;
-        let is_crowded = || {
-            requests.is_full(Size::Tiny)
-                || requests.is_full(Size::Middling)
-                || self.flight.expects_many() && output.expected_bytes() > 0
-        };
         let is_held = self.is_ending() || !matches!(self.intake.get(), Intake::Open);
-        !is_held && output.has_room() && (!is_crowded() || !output.awaits_answers())
+        !is_held && output.has_room() && (!self.is_crowded() || !output.awaits_answers())
+    }
+
+    /// When the front has too many requests, or expects too much of them, each connection gets one at a time.
+    #[inline]
+    fn is_crowded(&self) -> bool {
+        let requests = &self.flight.requests;
+        requests.is_full(Size::Tiny)
+            || requests.is_full(Size::Middling)
+            || self.flight.expects_many() && self.output.borrow().expected_bytes() > 0
+    }
+
+    /// How many may be taken in a row, once it [takes requests](Self::takes_requests).
+    #[inline]
+    pub fn room_for_reads(&self) -> usize {
+        if self.is_crowded() || self.flight.expects_many() {
+            1
+        } else {
+            self.output.borrow().room_for_reads()
+        }
     }
 
     /// `is_waking`: the client may have hung up behind what it sent.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use tenure_host::Stream;
 use tenure_resp::{Limits, Outlook, ParseError, Parser, Request};
 
@@ -47,6 +47,18 @@ impl Input {
     #[inline(always)]
     pub fn next_request(&mut self) -> Result<Option<Request>, ParseError> {
         self.parser.parse(&mut self.buffer)
+    }
+
+    /// The next requests, unless the parser has begun on one.
+    #[inline]
+    pub fn unparsed(&self) -> Option<&[u8]> {
+        self.parser.is_between_requests().then_some(&self.buffer)
+    }
+
+    /// For whole requests of [`Self::unparsed`].
+    #[inline]
+    pub fn skip(&mut self, bytes: usize) {
+        self.buffer.advance(bytes);
     }
 
     pub fn received_bytes(&self) -> u64 {

@@ -8,6 +8,7 @@ use bytes::{Buf, Bytes};
 use smallvec::SmallVec;
 use tenure_host::Stream;
 use tenure_host::prefetch;
+use tenure_orders::Strip;
 
 use super::arena::CHUNK_BYTES;
 
@@ -23,7 +24,8 @@ const LONG_ESTIMATE_BYTES: usize = 8 << 10;
 /// A socket whose reader keeps up would take any amount, however long that held up the turn.
 const BYTES_PER_WRITE: usize = 2 << 20;
 const PIECES_PER_WRITE: usize = 256;
-const PREFETCHED_BYTES: usize = 128;
+/// Shorter pieces cost less to copy together than the kernel spends on each.
+const SHORT_PIECE_BYTES: usize = 256;
 /// A write of this much gains little from being larger.
 const AMPLE_WRITE_BYTES: usize = 64 << 10;
 /// A write copies replies out of the arena until it has copied this much, and leaves the rest to the next.
@@ -40,6 +42,7 @@ enum Place {
 /// What is still to be sent of one reply.
 pub enum Encoded {
     Whole(Bytes),
+    Rolled(Strip),
     Parts(Box<[Bytes; 3]>),
 }
 
@@ -48,6 +51,7 @@ impl Encoded {
     pub fn len(&self) -> usize {
         match self {
             Encoded::Whole(reply) => reply.len(),
+            Encoded::Rolled(reply) => reply.len(),
             Encoded::Parts(parts) => parts.iter().map(Bytes::len).sum(),
         }
     }
@@ -55,6 +59,7 @@ impl Encoded {
     fn advance(&mut self, mut count: usize) {
         match self {
             Encoded::Whole(reply) => reply.advance(count),
+            Encoded::Rolled(reply) => reply.advance(count),
             Encoded::Parts(parts) => parts.iter_mut().for_each(|part| {
                 let sent = count.min(part.len());
                 part.advance(sent);
@@ -85,6 +90,8 @@ pub struct Output {
     copied_until: Ticket,
     socket_is_full: bool,
     sent_bytes: u64,
+    /// It has replies of a batch that is still being given out.
+    pub awaits_charge: bool,
 }
 
 impl Default for Output {
@@ -102,6 +109,7 @@ impl Default for Output {
             copied_until: 0,
             socket_is_full: false,
             sent_bytes: 0,
+            awaits_charge: false,
         }
     }
 }
@@ -177,6 +185,14 @@ impl Output {
             && self.bytes + self.unsized_replies * self.estimate_bytes < WINDOW_BYTES
     }
 
+    /// For one that has room.
+    #[inline]
+    pub fn room_for_reads(&self) -> usize {
+        let by_bytes = (WINDOW_BYTES - self.bytes).div_ceil(self.estimate_bytes.max(1));
+        (WINDOW_REQUESTS - self.places.len())
+            .min(by_bytes.min(WINDOW_UNSIZED_REPLIES).saturating_sub(self.unsized_replies))
+    }
+
     #[inline]
     pub fn reserve(&mut self, request_bytes: usize, is_unsized: bool) -> Ticket {
         self.places.push_back(Place::Waiting { request_bytes, is_unsized });
@@ -187,7 +203,7 @@ impl Output {
     }
 
     /// Returns whether there is now more to write.
-    #[inline]
+    #[inline(always)]
     pub fn fill(&mut self, ticket: Ticket, reply: Encoded) -> bool {
         self.bytes += reply.len();
         self.estimate_bytes = reply.len().max(self.estimate_bytes - self.estimate_bytes / 8);
@@ -255,15 +271,24 @@ impl Output {
                         Place::Ready(Encoded::Whole(reply)) if ready.len() < PIECES_PER_WRITE => {
                             ready.push(fitting(reply));
                         }
+                        Place::Ready(Encoded::Rolled(reply)) if ready.len() < PIECES_PER_WRITE => {
+                            ready.push(fitting(reply));
+                        }
                         Place::Ready(Encoded::Parts(parts))
                             if ready.len() + parts.len() <= PIECES_PER_WRITE =>
                         {
-                            ready.extend(parts.iter().map(&mut fitting));
+                            ready.extend(parts.iter().map(|part| fitting(part)));
                         }
                         _ => break,
                     }
                 }
-                stream.try_write(&ready)?
+                if ready.len() > 1 && room - left < ready.len() * SHORT_PIECE_BYTES {
+                    let mut joined = Vec::with_capacity(room - left);
+                    ready.iter().for_each(|piece| joined.extend_from_slice(piece));
+                    stream.try_write(&[IoSlice::new(&joined)])?
+                } else {
+                    stream.try_write(&ready)?
+                }
             };
             match written {
                 Some(count) => {
@@ -305,6 +330,7 @@ impl Output {
             match reply {
                 Encoded::Whole(whole) if whole.len() > CHUNK_BYTES => {}
                 Encoded::Whole(whole) => *whole = Bytes::copy_from_slice(whole),
+                Encoded::Rolled(strip) => *reply = Encoded::Whole(Bytes::copy_from_slice(strip)),
                 Encoded::Parts(parts) => *reply = Encoded::Whole(parts.concat().into()),
             }
             copied_bytes += reply.len();
@@ -315,11 +341,11 @@ impl Output {
 
 /// As much of `piece` as there is `room` left for.
 #[inline]
-fn fit<'a>(piece: &'a Bytes, room: &mut usize) -> IoSlice<'a> {
+fn fit<'a>(piece: &'a [u8], room: &mut usize) -> IoSlice<'a> {
     let length = piece.len().min(*room);
     *room -= length;
     // The kernel would wait for each piece in turn.
-    prefetch(&piece[..length.min(PREFETCHED_BYTES)]);
+    piece.first().inspect(|&byte| prefetch(byte));
     IoSlice::new(&piece[..length])
 }
 

@@ -76,6 +76,15 @@ impl Overtaking {
         !is_put_off
     }
 
+    /// For a short read. If its answer does not stand, nothing is noted.
+    #[inline]
+    pub fn note_run_unless_void(&mut self, ticket: Ticket) -> bool {
+        let Some(at) = self.position(ticket) else { return true };
+        let trace = &mut self.traces[at];
+        trace.has_run = !trace.is_void;
+        trace.has_run
+    }
+
     pub fn put_off(&mut self, ticket: Ticket, read: Box<Operation>) {
         self.put_off.insert(ticket, read);
     }

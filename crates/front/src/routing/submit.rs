@@ -2,15 +2,15 @@
 
 use std::rc::Rc;
 
-use tenure_orders::{PartitionId, Work};
+use tenure_orders::{Item, PartitionId, Work};
 
 use super::destination::remote_server;
-use crate::operation::Operation;
+use crate::operation::{Batch, Operation};
 use crate::state::Front;
 use crate::state::lanes::Way;
 
 /// The backend gets a batch of this many at once, so that the time it takes counts towards the turn's slice.
-const FULL_BATCH: usize = 32;
+pub const FULL_BATCH: usize = 32;
 
 /// Sends an operation on its way, or holds it. It is concluded exactly once.
 #[inline]
@@ -18,12 +18,8 @@ pub fn submit(front: &Front, mut operation: Box<Operation>) {
     let partition = operation.order.partition;
     let way = way_for(front, partition);
     let admitted = front.lanes.with(partition, |lane| {
-        let way = way.filter(|way| !lane.stalled && (lane.in_flight == 0 || lane.way.is(way)))?;
-        assert!(!lane.closed, "S16: nothing is sent behind work that was not applied");
-        lane.way = way.clone();
-        lane.in_flight += 1;
-        operation.order.generation = lane.generation;
-        Some(way)
+        operation.order.generation = lane.enter(way.as_ref()?)?;
+        way
     });
     match admitted {
         Some(Way::Here) => add_to_batch(front, operation),
@@ -59,10 +55,16 @@ pub fn way_for(front: &Front, partition: PartitionId) -> Option<Way> {
 fn add_to_batch(front: &Front, operation: Box<Operation>) {
     let is_light = matches!(&operation.order.work, Work::Call(call) if call.key_count() == 1);
     let batch = &mut front.batch.borrow_mut();
-    batch.push(operation);
-    if batch.len() == FULL_BATCH || !is_light {
+    let before = batch.len();
+    batch.push(Item::Order(operation));
+    if is_light { note_batch_grown(front, batch, before) } else { front.backend.run(batch) }
+}
+
+#[inline]
+pub fn note_batch_grown(front: &Front, batch: &mut Batch, length_before: usize) {
+    if batch.len() == FULL_BATCH {
         front.backend.run(batch);
-    } else if batch.len() == 1 {
+    } else if length_before == 0 {
         front.batch_begun.notify();
     }
 }

@@ -8,6 +8,7 @@
 mod accepting;
 mod anonymous;
 mod backlog;
+mod gets;
 mod late;
 mod overflow;
 mod pacing;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tenure_host::{TimeSlice, hooks, latest_reading, next_turn, now};
 use tenure_orders::OPERATION_BYTES;
 
-use super::{backlog, late, pacing};
+use super::{backlog, gets, late, pacing};
 use crate::client::{Connection, Reading};
 use crate::commands;
 use crate::replies::charge;
@@ -17,7 +17,7 @@ use crate::state::Front;
 
 const REQUESTS_PER_VISIT: usize = 128;
 /// About a millisecond's work, after which the pool's replies get their chance.
-const REQUESTS_PER_TURN: usize = 512;
+const REQUESTS_PER_TURN: usize = 1024;
 /// Moving this many bytes costs about as much as a request does.
 const BYTES_PER_REQUEST: usize = 4 << 10;
 /// And a visit's system calls as much as this many.
@@ -124,15 +124,18 @@ fn take_requests(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &Ti
             pacing::end_request(connection);
             continue;
         }
-        match connection.next_request() {
-            Ok(Some(request)) if late::holds(front, connection, &request) => {}
-            Ok(Some(request)) => commands::dispatch(front, connection, request),
-            Ok(None) => break,
-            Err(error) => commands::reject_malformed(front, connection, error),
+        let gets = gets::take(front, connection, REQUESTS_PER_VISIT.saturating_sub(taken));
+        if gets == 0 {
+            match connection.next_request() {
+                Ok(Some(request)) if late::holds(front, connection, &request) => {}
+                Ok(Some(request)) => commands::dispatch(front, connection, request),
+                Ok(None) => break,
+                Err(error) => commands::reject_malformed(front, connection, error),
+            }
         }
-        front.counters.commands.add();
+        front.counters.commands.add_bytes(gets.max(1));
         pacing::end_request(connection);
-        taken += 1;
+        taken += gets.max(1);
         let has_more = connection.input.borrow().bytes() > 0;
         if has_more && (taken == REQUESTS_PER_VISIT || time_slice.seems_over()) {
             clients.want_visit(connection);

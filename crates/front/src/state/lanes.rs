@@ -29,6 +29,7 @@ pub enum Way {
 }
 
 impl Way {
+    #[inline]
     pub fn is(&self, other: &Way) -> bool {
         match (self, other) {
             (Way::Here, Way::Here) => true,
@@ -51,6 +52,21 @@ pub struct Lane {
     /// When it was last found stalled with nothing in flight, and how much of the time since is known to be an outage.
     pub looked_at: Instant,
     pub outage: Duration,
+}
+
+impl Lane {
+    /// Counts one more as in flight, and returns its generation, unless it must be held.
+    #[inline(always)]
+    pub fn enter(&mut self, way: &Way) -> Option<u32> {
+        if self.stalled {
+            return None;
+        } else if !self.way.is(way) {
+            self.way = (self.in_flight == 0).then(|| way.clone())?;
+        }
+        assert!(!self.closed, "S16: nothing is sent behind work that was not applied");
+        self.in_flight += 1;
+        Some(self.generation)
+    }
 }
 
 pub struct Stall {

@@ -47,14 +47,14 @@ use crate::config::Config;
 use crate::flight::Flight;
 use crate::heat::Heat;
 use crate::latency::Latencies;
-use crate::operation::Operations;
+use crate::operation::Batch;
 
 pub struct Front {
     pub config: Config,
     pub(crate) layout: Layout,
     pub(crate) backend: Rc<dyn Backend>,
     /// The backend's next batch.
-    pub(crate) batch: RefCell<Operations>,
+    pub(crate) batch: RefCell<Batch>,
     pub(crate) batch_begun: Signal,
     pub(crate) started: Instant,
     pub leaving: Cell<bool>,

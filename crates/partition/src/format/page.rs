@@ -141,6 +141,7 @@ pub struct Page<'a> {
 }
 
 impl<'a> Page<'a> {
+    #[inline]
     pub fn new(bytes: &'a [u8], first_hash: u32) -> Option<Page<'a>> {
         let (header, rest) = Header::read_from_prefix(bytes).ok()?;
         let (unary, fields) = rest.split_at_checked(header.unary_bytes.get().into())?;
@@ -152,17 +153,17 @@ impl<'a> Page<'a> {
     #[inline]
     pub fn prefetch(bytes: &[u8], hashes: Range<u32>, hash: u32) {
         const USUAL_FRONT_BYTES: usize = 48;
-        const USUAL_DRIFT_BYTES: usize = 40;
-        let (front, fields) = bytes.split_at(USUAL_FRONT_BYTES.min(bytes.len()));
-        let expected = fields.len() * (hash - hashes.start) as usize / (hashes.len() + 1);
-        prefetch(front);
-        prefetch(
-            &fields
-                [expected.saturating_sub(USUAL_DRIFT_BYTES)..fields.len().min(expected + USUAL_DRIFT_BYTES)],
-        );
+        const USUAL_DRIFT_BYTES: usize = 32;
+        let share = (hash - hashes.start) as f32 / (hashes.end - hashes.start) as f32;
+        let expected = USUAL_FRONT_BYTES
+            + (share * (bytes.len() as u16).saturating_sub(USUAL_FRONT_BYTES as u16) as f32) as u16 as usize;
+        for at in [0, USUAL_FRONT_BYTES, expected - USUAL_DRIFT_BYTES, expected + USUAL_DRIFT_BYTES] {
+            bytes.get(at).inspect(|&byte| prefetch(byte));
+        }
     }
 
     /// The pointers filed under `hash`.
+    #[inline(always)]
     pub fn find(&self, hash: u32) -> impl Iterator<Item = Pointer> {
         let (distance, low_bits) =
             ((hash - self.first_hash) >> self.header.shift, self.header.low_bits.into());
@@ -192,15 +193,16 @@ impl<'a> Page<'a> {
     }
 
     /// The position in the unary part just after its first `zeros` zero bits.
+    #[inline]
     fn after_zeros(&self, mut zeros: usize) -> usize {
         let mut base = 0;
         while zeros > 0 && base < self.unary.len() * 8 {
-            let mut gaps = bits(self.unary, base, WORD_BITS) ^ mask(WORD_BITS);
-            if zeros <= gaps.count_ones() as usize {
-                (1..zeros).for_each(|_| gaps &= gaps - 1);
-                return base + gaps.trailing_zeros() as usize + 1;
+            let gaps = bits(self.unary, base, WORD_BITS) ^ mask(WORD_BITS);
+            let sums = running_counts(gaps);
+            if zeros <= (sums >> 56) as usize {
+                return base + select(gaps, sums, zeros as u64) + 1;
             }
-            (base, zeros) = (base + WORD_BITS, zeros - gaps.count_ones() as usize);
+            (base, zeros) = (base + WORD_BITS, zeros - (sums >> 56) as usize);
         }
         base
     }
@@ -226,6 +228,29 @@ impl<'a> Page<'a> {
     }
 }
 
+const EACH_BYTE: u64 = 0x0101_0101_0101_0101;
+
+/// In each byte, how many bits of `word` are set up to the end of that byte.
+#[inline]
+fn running_counts(word: u64) -> u64 {
+    let pairs = word - (word >> 1 & (0x55 * EACH_BYTE));
+    let nibbles = (pairs & (0x33 * EACH_BYTE)) + (pairs >> 2 & (0x33 * EACH_BYTE));
+    ((nibbles + (nibbles >> 4)) & (0x0f * EACH_BYTE)).wrapping_mul(EACH_BYTE)
+}
+
+/// The position of the `count`th bit that is set, counting from one. It has no branch, since none could be foreseen.
+#[inline]
+fn select(word: u64, running_counts: u64, count: u64) -> usize {
+    let bytes_below = |counts: u64, count: u64| {
+        ((counts + (0x80 - count) * EACH_BYTE) & (0x80 * EACH_BYTE)).trailing_zeros() / 8
+    };
+    let start = 8 * bytes_below(running_counts, count);
+    let (byte, before) = (word >> start & 0xff, running_counts << 8 >> start & 0xff);
+    let spread = (((byte * EACH_BYTE) & 0x8040_2010_0804_0201) + 0x7f * EACH_BYTE) >> 7 & EACH_BYTE;
+    (start + bytes_below(spread.wrapping_mul(EACH_BYTE), count - before)) as usize
+}
+
+#[inline]
 fn mask(width: usize) -> u64 {
     (1 << width) - 1
 }

@@ -135,6 +135,18 @@ impl Checkpoint {
     /// The pages that can hold `hash`. There are several only if its entries outgrew one.
     #[inline(always)]
     pub fn pages_of(&self, hash: u32) -> Range<usize> {
+        let first = self.expected_page(hash).saturating_sub(1);
+        match self.manifest.pages[first..].first_chunk().map(|near| near.map(|page| page.first_hash)) {
+            Some([a, b, c, d]) if a < hash && hash < d && hash != b && hash != c => {
+                let page = first + usize::from(b < hash) + usize::from(c < hash);
+                page..page + 1
+            }
+            _ => self.search_pages(hash),
+        }
+    }
+
+    #[inline(never)]
+    fn search_pages(&self, hash: u32) -> Range<usize> {
         let Some(last) = self.last_page_of(hash) else { return 0..0 };
         let pages = &self.manifest.pages[..=last];
         let own = pages.iter().rev().take_while(|page| page.first_hash == hash).count();
@@ -160,16 +172,20 @@ impl Checkpoint {
 
     #[inline]
     fn pages_near(&self, hash: u32) -> Range<usize> {
-        let count = self.manifest.pages.len();
-        let expected = (hash as usize * count) >> u32::BITS;
+        let (count, expected) = (self.manifest.pages.len(), self.expected_page(hash));
         expected.saturating_sub(USUAL_DRIFT)..count.min(expected + USUAL_DRIFT + 1)
     }
 
     #[inline]
+    fn expected_page(&self, hash: u32) -> usize {
+        (hash as usize * self.manifest.pages.len()) >> u32::BITS
+    }
+
+    #[inline]
     pub fn prefetch_directory(&self, hash: u32) {
-        let near = self.pages_near(hash);
-        prefetch(&self.starts[near.start..=near.end]);
-        prefetch(&self.manifest.pages[near]);
+        let expected = self.expected_page(hash);
+        prefetch(&self.starts[expected]);
+        self.manifest.pages.get(expected).inspect(|&page| prefetch(page));
     }
 
     #[inline]

@@ -16,14 +16,22 @@ use crate::{Error, KeyHash, Partition, Value};
 
 type Locations = SmallVec<[Location; 1]>;
 
-pub struct Found {
+pub struct Found<V = Value> {
     /// It may have passed its deadline.
-    pub value: Option<Value>,
+    pub value: Option<V>,
     /// Where the pointer came from.
     pub served: Served,
     pub verbs: usize,
     /// If not zero, the value is this long, and `value` has only its kind and deadline.
     pub left_out_bytes: usize,
+}
+
+impl<V> Found<V> {
+    #[inline]
+    pub fn map<'a, Other>(&'a self, convert: impl FnOnce(&'a V) -> Other) -> Found<Other> {
+        let Found { ref value, served, verbs, left_out_bytes } = *self;
+        Found { value: value.as_ref().map(convert), served, verbs, left_out_bytes }
+    }
 }
 
 struct Lookup<'a> {

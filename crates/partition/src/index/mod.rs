@@ -24,7 +24,7 @@ pub use listing::Listed;
 pub use lookup::Found;
 pub use pins::PinnedPage;
 pub(crate) use pins::Pins;
-pub use quick_lookup::{Clue, Nominee, QuickLookup};
+pub use quick_lookup::{Clue, Holders, Nominee, QuickLookup};
 pub(crate) use tail::{Newest, Tail};
 use tenure_cache::Shortcuts;
 use tenure_host::{hooks, timeout};
@@ -60,6 +60,12 @@ impl Index {
     /// S5: every lookup of a key starts here, so that none prefers an older layer.
     #[inline(always)]
     fn nominate(&self, hash: u32, key: &[u8]) -> Nomination<'_> {
+        self.nominate_by(hash, || key)
+    }
+
+    /// Most lookups need not fetch the key.
+    #[inline(always)]
+    fn nominate_by<'a>(&self, hash: u32, key: impl Fn() -> &'a [u8]) -> Nomination<'_> {
         match self.tail.find(hash, key) {
             Some(newest) if newest.deleted => Nomination::Deleted,
             Some(newest) => Nomination::Tail(newest.pointers),

@@ -2,19 +2,19 @@
 //!
 //! It reads at most a page and a record, each from one copy, and leaves all else to [`Partition::get`].
 
-use bytes::Bytes;
-use tenure_cache::{Served, prefetch};
-use tenure_pool::{Lane, MemberId, Members};
+use smallvec::SmallVec;
+use tenure_cache::{Cached, Served, prefetch};
+use tenure_pool::{Drawbacks, Lane, MemberId, Members, Pool};
 use tenure_verbs::{Link, Read};
 
-use super::verdict::{Order, Verdict, judge};
+use super::verdict::judge_alone;
 use super::{Found, Nomination};
 use crate::format::page::Page;
 use crate::format::place::{Location, Pointer};
-use crate::{KeyHash, Partition, Value};
+use crate::{KeyHash, Partition};
 
-pub enum QuickLookup {
-    Settled(Found),
+pub enum QuickLookup<'a> {
+    Settled(Found<Cached<'a>>),
     /// For [`Partition::verify`], with what the read brings.
     Reading(Nominee, Read),
     /// Only [`Partition::get`] can tell.
@@ -39,6 +39,25 @@ impl Nominee {
     /// The memory nodes that have a copy.
     pub fn holders(&self) -> Members {
         self.location.segment.members()
+    }
+}
+
+/// How the members stand that some lookups have considered. It holds only until another task runs.
+#[derive(Default)]
+pub struct Holders(SmallVec<[(MemberId, Drawbacks, Option<Link>); 4]>);
+
+impl Holders {
+    #[inline(always)]
+    fn of(&mut self, pool: &Pool, member: MemberId) -> &mut (MemberId, Drawbacks, Option<Link>) {
+        let place =
+            self.0.iter().position(|known| known.0 == member).unwrap_or_else(|| self.add(pool, member));
+        &mut self.0[place]
+    }
+
+    #[inline(never)]
+    fn add(&mut self, pool: &Pool, member: MemberId) -> usize {
+        self.0.push((member, pool.drawbacks(member), pool.live_link(member, Lane::Request)));
+        self.0.len() - 1
     }
 }
 
@@ -69,9 +88,9 @@ impl Partition {
     }
 
     #[inline]
-    pub fn clue(&self, key: &[u8], hash: KeyHash) -> Clue {
+    pub fn clue<'a>(&self, key: impl Fn() -> &'a [u8], hash: KeyHash) -> Clue {
         let (index, hash) = (self.index.borrow(), hash.filed);
-        Clue(match index.nominate(hash, key) {
+        Clue(match index.nominate_by(hash, key) {
             Nomination::Deleted => Said::Absent(Served::Tail),
             Nomination::Tail(&[pointer]) => Said::Logged(pointer),
             Nomination::Inherited(&[(slot, listing), ..]) => Said::Logged(listing.pointer(slot)),
@@ -101,8 +120,8 @@ impl Partition {
         clue.0 = checkpoint.with_resident(page, search).unwrap_or(Said::PageMissing(page, hash));
     }
 
-    #[inline]
-    pub fn quick_lookup(&self, clue: Clue) -> QuickLookup {
+    #[inline(always)]
+    pub fn quick_lookup(&self, clue: Clue, holders: &mut Holders) -> QuickLookup<'static> {
         let index = &mut *self.index.borrow_mut();
         let (location, served, is_page) = match clue.0 {
             Said::Absent(served) => return settled(None, served, 0),
@@ -114,38 +133,58 @@ impl Partition {
             },
             Said::InPage(..) | Said::Unsure => return QuickLookup::Unsure,
         };
-        self.ask_for(location, served, is_page)
+        self.ask_for(location, served, is_page, holders)
     }
 
     #[inline(always)]
-    fn ask_for(&self, location: Location, served: Served, is_page: bool) -> QuickLookup {
-        let segments = self.segments();
-        let (copy, _) = segments.by_preference(self.id, location.segment);
-        let link = segments.pool.live_link(copy.member, Lane::Request).filter(|_| !copy.is_folded());
-        link.filter(Link::has_room_to_read).map_or(QuickLookup::Unsure, |link| {
-            let nominee = Nominee { location, member: copy.member, served, is_page };
-            QuickLookup::Reading(nominee, segments.read_on(&link, copy, location))
-        })
+    fn ask_for(
+        &self,
+        location: Location,
+        served: Served,
+        is_page: bool,
+        holders: &mut Holders,
+    ) -> QuickLookup<'static> {
+        let (segments, pool) = (self.segments(), &self.segments().pool);
+        let (copy, _) = segments.by_drawbacks(self.id, location.segment, |member| holders.of(pool, member).1);
+        match holders.of(pool, copy.member) {
+            (_, drawbacks, Some(link)) if !copy.is_folded() && link.has_room_to_read() => {
+                let read = segments.read_on(link, copy, location);
+                if link.is_filling_frame() {
+                    *drawbacks = drawbacks.once_asked();
+                }
+                QuickLookup::Reading(Nominee { location, member: copy.member, served, is_page }, read)
+            }
+            _ => QuickLookup::Unsure,
+        }
     }
 
     /// S5: a record settles nothing unless it is valid, and has this very key.
-    #[inline]
-    pub fn verify(&self, key: &[u8], hash: KeyHash, nominee: Nominee, record: Bytes) -> QuickLookup {
-        if nominee.is_page {
-            return self
-                .follow_page(key, hash.filed, nominee.location, &record)
-                .unwrap_or(QuickLookup::Unsure);
-        }
-        let value = match judge(self.id, key, &[nominee.location], &[record], Order::NewestFirst) {
-            Verdict::Present(value) => Some(value),
-            Verdict::Deleted => None,
-            Verdict::Silent | Verdict::Unreadable(_) => return QuickLookup::Unsure,
+    #[inline(always)]
+    pub fn verify<'a>(
+        &self,
+        key: &[u8],
+        hash: KeyHash,
+        nominee: &Nominee,
+        record: &'a [u8],
+    ) -> QuickLookup<'a> {
+        let Nominee { location, served, is_page, .. } = *nominee;
+        let next = if is_page {
+            self.follow_page(key, hash.filed, location, record)
+        } else {
+            let verbs = 1 + usize::from(served == Served::Missed);
+            judge_alone(key, location.place(self.id), record).map(|value| settled(value, served, verbs))
         };
-        settled(value, nominee.served, 1 + usize::from(nominee.served == Served::Missed))
+        next.unwrap_or(QuickLookup::Unsure)
     }
 
     /// S6: the page counts only if the index still leads this key to it.
-    fn follow_page(&self, key: &[u8], hash: u32, location: Location, record: &[u8]) -> Option<QuickLookup> {
+    fn follow_page(
+        &self,
+        key: &[u8],
+        hash: u32,
+        location: Location,
+        record: &[u8],
+    ) -> Option<QuickLookup<'static>> {
         let index = &mut *self.index.borrow_mut();
         let pages = index.checkpoint.pages_of(hash);
         let page = (pages.len() == 1).then_some(pages.start);
@@ -155,7 +194,12 @@ impl Partition {
             [] => Some(settled(None, Served::Missed, 1)),
             [pointer] => {
                 pointer.pack().inspect(|&packed| index.shortcuts.insert(hash, packed));
-                Some(self.ask_for(index.checkpoint.locate(pointer), Served::Missed, false))
+                Some(self.ask_for(
+                    index.checkpoint.locate(pointer),
+                    Served::Missed,
+                    false,
+                    &mut Holders::default(),
+                ))
             }
             _ => None,
         }
@@ -163,6 +207,6 @@ impl Partition {
 }
 
 #[inline]
-fn settled(value: Option<Value>, served: Served, verbs: usize) -> QuickLookup {
+fn settled(value: Option<Cached<'_>>, served: Served, verbs: usize) -> QuickLookup<'_> {
     QuickLookup::Settled(Found { value, served, verbs, left_out_bytes: 0 })
 }

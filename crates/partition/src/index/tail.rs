@@ -85,7 +85,7 @@ impl Tail {
     }
 
     #[inline(always)]
-    pub fn find(&self, hash: u32, key: &[u8]) -> Option<Newest<'_>> {
+    pub fn find<'a>(&self, hash: u32, key: impl Fn() -> &'a [u8]) -> Option<Newest<'_>> {
         self.index_of(hash, key).map(|index| self.view(index))
     }
 
@@ -117,7 +117,7 @@ impl Tail {
         had_value: bool,
     ) {
         let KeyHash { filed: hash, is_hidden, .. } = hash;
-        let index = self.index_of(hash, key);
+        let index = self.index_of(hash, || key);
         let index =
             index.unwrap_or_else(|| self.add(Newest { hash, key, is_hidden, deleted, had_value, pointers }));
         self.set(index, deleted, pointers);
@@ -171,8 +171,8 @@ impl Tail {
     }
 
     #[inline(always)]
-    fn index_of(&self, hash: u32, key: &[u8]) -> Option<u32> {
-        let is_key = |&index: &u32| self.slots[index as usize].hash == hash && self.key(index) == key;
+    fn index_of<'a>(&self, hash: u32, key: impl Fn() -> &'a [u8]) -> Option<u32> {
+        let is_key = |&index: &u32| self.slots[index as usize].hash == hash && self.key(index) == key();
         self.by_hash.find(spread(hash), is_key).copied()
     }
 

@@ -1,12 +1,13 @@
 //! S5: hashes only nominate records. The full key decides, and a record that is invalid never means "absent".
 
 use bytes::{Bytes, BytesMut};
+use tenure_cache::Cached;
 use tenure_host::hooks;
 use tenure_pool::PartitionId;
 
 use crate::Value;
-use crate::format::place::Location;
-use crate::format::record::{Fragment, Kind, Record};
+use crate::format::place::{Location, Place};
+use crate::format::record::{Fragment, Head, Kind, Record};
 
 /// What some candidate records say about a key.
 pub(crate) enum Verdict {
@@ -25,7 +26,27 @@ pub(crate) enum Order {
     OneVersionEach,
 }
 
+/// For the only candidate. `None` unless it is valid, and is this key's tombstone or whole value.
 #[inline(always)]
+pub(crate) fn judge_alone<'a>(key: &[u8], place: Place, record: &'a [u8]) -> Option<Option<Cached<'a>>> {
+    let record = Record::decode_indexed(record, place).filter(|record| is_of(record, key))?;
+    let Head { kind, value_kind, deadline_ms, fragment: None, .. } = record.head else { return None };
+    Some(if kind == Kind::Tombstone {
+        None
+    } else {
+        Some(Cached { kind: value_kind, deadline_ms, value: record.value()? })
+    })
+}
+
+#[inline]
+fn is_of(record: &Record<'_>, key: &[u8]) -> bool {
+    let is_its = record.head.key == key || hooks::sabotaged("S5.key");
+    if !is_its {
+        hooks::probe("index: a candidate had another key");
+    }
+    is_its
+}
+
 pub(crate) fn judge(
     id: PartitionId,
     key: &[u8],
@@ -44,8 +65,7 @@ pub(crate) fn judge(
             }
             continue;
         };
-        if record.head.key != key && !hooks::sabotaged("S5.key") {
-            hooks::probe("index: a candidate had another key");
+        if !is_of(&record, key) {
             continue;
         }
         if record.head.kind == Kind::Tombstone {

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use tenure_host::{Instant, hooks, now, sleep, spawn};
+use tenure_host::{Instant, hooks, latest_reading, now, sleep, spawn};
 use tenure_pool::Lane;
 use tenure_verbs::Link;
 
@@ -28,6 +28,8 @@ use crate::{Error, Partition};
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A batch may fill this many segments, times the share of its memory nodes that is free.
 const BATCH_SEGMENTS: f32 = 24.0;
+/// That share comes from samples, which are older than this anyway.
+const SHARE_LIFE: Duration = Duration::from_millis(20);
 
 /// One batch, through however many tries it takes.
 struct Attempt {
@@ -52,8 +54,15 @@ impl Partition {
     /// The size at which a batch should be closed. It needs all its space before it kills any old value, so
     /// large batches in every partition would each hold part of the last free segments, and none commit (S10).
     pub fn batch_bytes(&self) -> usize {
+        let (bytes, until) = self.log.borrow().batch_bytes;
+        if latest_reading() < until {
+            return bytes;
+        }
         let free_share = self.site.space.least_free_share(&self.usual_members());
-        (self.segments().geometry.segment_bytes as f32 * (BATCH_SEGMENTS * free_share).max(1.0)) as usize
+        let bytes =
+            (self.segments().geometry.segment_bytes as f32 * (BATCH_SEGMENTS * free_share).max(1.0)) as usize;
+        self.log.borrow_mut().batch_bytes = (bytes, latest_reading() + SHARE_LIFE);
+        bytes
     }
 
     /// Commits `writes`, whose keys are distinct and within the limits, all or none. Until they are first sent, it

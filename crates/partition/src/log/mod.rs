@@ -125,6 +125,8 @@ pub(crate) struct Log {
     pub markings: usize,
     /// Nothing has been appended since it was last tended.
     was_quiet: bool,
+    /// [`Partition::batch_bytes`](crate::Partition::batch_bytes), and until when that holds.
+    batch_bytes: (usize, tenure_host::Instant),
 }
 
 impl Log {
@@ -144,6 +146,7 @@ impl Log {
             overlap: None,
             markings: 0,
             was_quiet: false,
+            batch_bytes: Default::default(),
         }
     }
 }

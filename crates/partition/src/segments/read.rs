@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{Either, select, try_join_all};
 use tenure_host::{Instant, hooks, timeout};
-use tenure_pool::{Drawbacks, Lane, PartitionId, SECOND_CHOICE_AFTER};
+use tenure_pool::{Drawbacks, Lane, MemberId, PartitionId, SECOND_CHOICE_AFTER};
 use tenure_verbs::{Link, Read};
 
 use super::Segments;
@@ -61,23 +61,34 @@ impl Segments {
         partition: PartitionId,
         segment: Segment,
     ) -> (SegmentCopy, Option<SegmentCopy>) {
+        self.by_drawbacks(partition, segment, |member| self.pool.drawbacks(member))
+    }
+
+    #[inline(always)]
+    pub fn by_drawbacks(
+        &self,
+        partition: PartitionId,
+        segment: Segment,
+        mut drawbacks: impl FnMut(MemberId) -> Drawbacks,
+    ) -> (SegmentCopy, Option<SegmentCopy>) {
         let &[first, second] = segment.copies() else { return (segment.copies()[0], None) };
         let prefers_second = self.prefers_second_copies.get();
         let (first, second) = if prefers_second == Some(true) { (second, first) } else { (first, second) };
         let bad = self.bad_copies.find(partition, segment);
-        let drawbacks = |copy: SegmentCopy| {
-            let all = self.pool.drawbacks(copy.member);
+        let mut weight = |copy: SegmentCopy| {
+            let all = drawbacks(copy.member);
             // C21: a folded copy takes two round trips.
-            let cost = if prefers_second.is_some() {
-                (false, all.of_health_alone())
-            } else {
-                (copy.is_folded(), all)
-            };
-            (bad == Some(copy.member), all.of_health_alone(), cost)
+            let cost =
+                if prefers_second.is_some() { [0; 2] } else { [copy.is_folded().into(), all.weight()] };
+            u32::from_be_bytes([
+                (bad == Some(copy.member)).into(),
+                all.of_health_alone().weight(),
+                cost[0],
+                cost[1],
+            ])
         };
-        let of_first = drawbacks(first);
-        let is_first_best =
-            of_first == (false, Drawbacks::NONE, (false, Drawbacks::NONE)) || of_first <= drawbacks(second);
+        let of_first = weight(first);
+        let is_first_best = of_first == 0 || of_first <= weight(second);
         if is_first_best { (first, Some(second)) } else { (second, Some(first)) }
     }
 

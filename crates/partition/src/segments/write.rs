@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use bytes::{Bytes, BytesMut};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{OptionFuture, join, try_join_all};
 use smallvec::SmallVec;
 use tenure_host::{hooks, now, timeout};
 use tenure_pool::{Lane, PartitionId, PoolError};
@@ -11,7 +11,7 @@ use tenure_verbs::Link;
 
 use super::Segments;
 use crate::format::place::{Place, Segment, SegmentCopy};
-use crate::format::record::{self, Marker};
+use crate::format::record::{MARKER_BYTES, Marker};
 use crate::format::root::Boots;
 
 /// Of one write, on one link. The worker's other partitions share that link, and wait for whatever is queued on it.
@@ -37,10 +37,10 @@ impl Cursor {
         next
     }
 
-    pub fn marker_bytes(self, partition: PartitionId) -> BytesMut {
-        let mut bytes = BytesMut::with_capacity(record::MARKER_BYTES);
+    pub fn marker_bytes(self, partition: PartitionId) -> [u8; MARKER_BYTES] {
+        let mut bytes = BytesMut::with_capacity(MARKER_BYTES);
         self.marker.encode(Place::new(partition, self.segment, self.offset), &mut bytes);
-        bytes
+        bytes[..].try_into().expect("a marker has one size")
     }
 
     /// Whether one run can hold both.
@@ -124,13 +124,15 @@ impl Segments {
         let pool = self.pool.clone();
         let is_usual = pieces.len() == 1 || !hooks::provoke("log: send one piece at a time");
         let at_once = if is_usual { (UNANSWERED_BYTES / self.geometry.segment_bytes).max(2) } else { 1 };
-        let send = |link: &Link, (address, marker, bytes): (u64, BytesMut, Bytes)| {
+        let markers =
+            SmallVec::<[_; 1]>::from_iter(pieces.iter().map(|piece| piece.at.marker_bytes(partition)));
+        let send = |link: &Link, (address, marker, bytes): (u64, [u8; MARKER_BYTES], Bytes)| {
             link.cas(address, bytes.len() as u32, &marker, bytes)
         };
         let send_to = |(&member, link): (_, &Link)| {
-            let mut swaps = pieces.iter().map(|Piece { at, bytes }| {
+            let mut swaps = pieces.iter().zip(&markers).map(|(Piece { at, bytes }, &marker)| {
                 let copy = at.segment.copy_on(member).expect("the pieces lie on one pair");
-                (self.address(copy, at.offset), at.marker_bytes(partition), bytes.clone())
+                (self.address(copy, at.offset), marker, bytes.clone())
             });
             let first = swaps.by_ref().take(at_once);
             let mut replies: SmallVec<[_; 1]> = first.map(|swap| send(link, swap)).collect();
@@ -147,7 +149,8 @@ impl Segments {
             }
         };
         let copies = members.iter().zip(links).take(if hooks::sabotaged("C6.one") { 1 } else { 2 });
-        let answers = join_all(copies.map(send_to).collect::<SmallVec<[_; 2]>>());
+        let mut copies = copies.map(send_to);
+        let answers = join(OptionFuture::from(copies.next()), OptionFuture::from(copies.next()));
         let large_since = (pieces.len() > at_once).then(now);
         async move {
             let mut answers = pin!(answers);
@@ -160,9 +163,16 @@ impl Segments {
                     None => return Written::Unanswered(lag),
                 },
             };
-            match answers.iter().filter(|answer| **answer == Ok(false)).count() {
-                0 => answers.into_iter().find_map(Result::err).map_or(Written::Saved, Written::Unanswered),
-                refusals if refusals == answers.len() || hooks::sabotaged("C9") => Written::Refused,
+            let answers = <[_; 2]>::from(answers);
+            match answers.iter().flatten().filter(|answer| **answer == Ok(false)).count() {
+                0 => answers
+                    .into_iter()
+                    .flatten()
+                    .find_map(Result::err)
+                    .map_or(Written::Saved, Written::Unanswered),
+                refusals if refusals == answers.iter().flatten().count() || hooks::sabotaged("C9") => {
+                    Written::Refused
+                }
                 _ => Written::Disputed,
             }
         }

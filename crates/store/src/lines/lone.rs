@@ -5,18 +5,17 @@
 
 use std::rc::Rc;
 
-use hashbrown::HashTable;
+use bytes::Bytes;
 use slab::Slab;
 use smallvec::smallvec;
-use tenure_host::hooks;
-use tenure_partition::{Error, Found, KeyHash, Partition};
+use tenure_host::{hooks, prefetch};
+use tenure_partition::{Error, Found, KeyHash, Partition, Value};
 
 use super::{Lines, Waiting};
-use crate::Operation;
 use crate::job::Job;
-use crate::keys::entry_of;
 use crate::ownership::Ownership;
 use crate::view::{LONG_VALUE_BYTES, Seen};
+use crate::{Entry, Operation};
 
 /// What a load is for.
 #[derive(Clone, Copy)]
@@ -30,48 +29,105 @@ pub(crate) enum Place<J> {
     InLine(usize),
 }
 
+/// Ends a chain.
+const NONE: u32 = u32::MAX;
+const BUCKETS_PER_READ: usize = 4;
+
+struct Loner<O> {
+    place: Place<Job<O>>,
+    /// Of its key's hash. A collision only lines a read up needlessly.
+    print: u32,
+    /// In its bucket.
+    next: u32,
+}
+
 pub(super) struct Loners<O> {
     /// Each entry lasts as long as its load.
-    reads: Slab<Place<Job<O>>>,
-    /// Those that are still alone, each with its key's hash.
-    by_key: HashTable<(u64, u32)>,
+    reads: Slab<Loner<O>>,
+    /// Chains of those that are still alone. Every job looks here, and mostly finds an empty one.
+    buckets: Vec<u32>,
 }
 
 impl<O> Default for Loners<O> {
     fn default() -> Self {
-        Loners { reads: Slab::new(), by_key: HashTable::new() }
+        Loners { reads: Slab::new(), buckets: Vec::new() }
     }
 }
 
 impl<O> Loners<O> {
-    /// A collision only lines a read up needlessly.
-    #[inline]
-    pub fn may_have(&self, hash: KeyHash) -> bool {
-        !self.by_key.is_empty() && self.by_key.find(hash.full, |&(full, _)| full == hash.full).is_some()
+    #[inline(always)]
+    fn bucket_of(&self, print: u32) -> usize {
+        print as usize & self.buckets.len().wrapping_sub(1)
     }
 
-    #[inline]
+    #[inline(always)]
+    fn find(&self, hash: KeyHash) -> Option<u32> {
+        let mut number = *self.buckets.get(self.bucket_of(hash.full as u32))?;
+        loop {
+            match self.reads.get(number as usize)? {
+                loner if loner.print == hash.full as u32 => return Some(number),
+                loner => number = loner.next,
+            }
+        }
+    }
+
+    #[inline(always)]
     pub fn add(&mut self, hash: KeyHash, read: Job<O>) -> Waiter {
-        let number = self.reads.insert(Place::Alone(read)) as u32;
-        self.by_key.insert_unique(hash.full, (hash.full, number), |&(full, _)| full);
+        if self.reads.len() * BUCKETS_PER_READ >= self.buckets.len() {
+            self.refile(4 * (self.reads.len() + 1));
+        }
+        let (number, print, bucket) =
+            (self.reads.vacant_key() as u32, hash.full as u32, self.bucket_of(hash.full as u32));
+        let next = std::mem::replace(&mut self.buckets[bucket], number);
+        self.reads.insert(Loner { place: Place::Alone(read), print, next });
         Waiter::Lone(number)
     }
 
-    #[inline]
-    fn remove(&mut self, number: u32, hash: KeyHash) -> Place<Job<O>> {
-        _ = self.by_key.find_entry(hash.full, |&(_, other)| other == number).map(|entry| entry.remove());
-        self.reads.remove(number as usize)
+    #[cold]
+    fn refile(&mut self, most_reads: usize) {
+        self.buckets = vec![NONE; 1 << (most_reads * BUCKETS_PER_READ).ilog2()];
+        let mask = self.buckets.len() - 1;
+        for (number, loner) in self.reads.iter_mut().filter(|(_, it)| matches!(it.place, Place::Alone(_))) {
+            loner.next = std::mem::replace(&mut self.buckets[loner.print as usize & mask], number as u32);
+        }
+    }
+
+    #[inline(always)]
+    fn unfile(&mut self, number: u32, print: u32, next: u32) {
+        let bucket = self.bucket_of(print);
+        let mut link = &mut self.buckets[bucket];
+        while let other = *link
+            && other != number
+        {
+            link = &mut self.reads[other as usize].next;
+        }
+        *link = next;
+    }
+
+    #[inline(always)]
+    fn remove(&mut self, number: u32) -> Place<Job<O>> {
+        let Loner { place, print, next } = self.reads.remove(number as usize);
+        if let Place::Alone(_) = place {
+            self.unfile(number, print, next);
+        }
+        place
+    }
+
+    fn numbered(&self) -> impl Iterator<Item = (u32, &Job<O>)> {
+        self.reads.iter().filter_map(|(number, loner)| match &loner.place {
+            Place::Alone(read) => Some((number as u32, read)),
+            Place::InLine(_) => None,
+        })
     }
 
     pub fn jobs(&self) -> impl Iterator<Item = &Job<O>> {
-        self.reads
-            .iter()
-            .filter_map(|(_, place)| if let Place::Alone(read) = place { Some(read) } else { None })
+        self.numbered().map(|(_, read)| read)
     }
 
     pub fn trim(&mut self) {
-        self.reads.shrink_to_fit();
-        self.by_key.shrink_to_fit(|&(full, _)| full);
+        if self.reads.is_empty() {
+            *self = Loners::default();
+        }
     }
 }
 
@@ -80,7 +136,7 @@ impl<O: Operation> Lines<O> {
     pub fn place_of(&self, waiter: Waiter) -> Place<&Job<O>> {
         match waiter {
             Waiter::Line(line) => Place::InLine(line as usize),
-            Waiter::Lone(number) => match &self.loners.reads[number as usize] {
+            Waiter::Lone(number) => match &self.loners.reads[number as usize].place {
                 Place::Alone(read) => Place::Alone(read),
                 Place::InLine(line) => Place::InLine(*line),
             },
@@ -88,25 +144,30 @@ impl<O: Operation> Lines<O> {
     }
 
     #[inline]
+    pub fn prefetch(&self, hash: KeyHash) {
+        self.loners.buckets.get(self.loners.bucket_of(hash.full as u32)).inspect(|&bucket| prefetch(bucket));
+    }
+
+    #[inline]
     pub(super) fn line_up(&mut self, hash: KeyHash) {
-        if self.loners.may_have(hash) && !hooks::sabotaged("S27") {
-            self.line_up_by(hash.full);
+        if let Some(number) = self.loners.find(hash).filter(|_| !hooks::sabotaged("S27")) {
+            self.line_up_one(number);
         }
     }
 
     pub(super) fn line_up_all(&mut self) {
-        let hashes = Vec::from_iter(self.loners.by_key.iter().map(|&(full, _)| full));
-        hashes.into_iter().for_each(|full| self.line_up_by(full));
+        let numbers = Vec::from_iter(self.loners.numbered().map(|(number, _)| number));
+        numbers.into_iter().for_each(|number| self.line_up_one(number));
     }
 
-    /// No two have one hash, since each lined the other up when it came.
-    #[cold]
-    fn line_up_by(&mut self, hash: u64) {
+    /// No two have one print, since each lined the other up when it came.
+    #[inline(never)]
+    fn line_up_one(&mut self, number: u32) {
         hooks::probe("store: a lone read was lined up");
-        let filed = self.loners.by_key.find_entry(hash, |&(full, _)| full == hash);
-        let number = filed.expect("it has just been found").remove().0.1 as usize;
+        let Loner { print, next, .. } = self.loners.reads[number as usize];
+        self.loners.unfile(number, print, next);
         let in_line = Place::InLine(self.lines.vacant_key());
-        match std::mem::replace(&mut self.loners.reads[number], in_line) {
+        match std::mem::replace(&mut self.loners.reads[number as usize].place, in_line) {
             Place::Alone(read) => self.open_for(read),
             Place::InLine(_) => unreachable!("only those that are alone are filed"),
         };
@@ -124,12 +185,13 @@ impl<O: Operation> Lines<O> {
 
 impl<O: Operation> Ownership<O> {
     /// `None`: the load was given up, because no job waits for it any more.
-    #[inline]
+    #[inline(always)]
     pub fn end_load(
         self: &Rc<Self>,
         partition: &Rc<Partition>,
-        (waiter, hash): (Waiter, KeyHash),
-        found: Option<Result<&Found, Error>>,
+        waiter: Waiter,
+        found: Option<Result<&Found<Entry<'_>>, Error>>,
+        share: &dyn Fn(&[u8]) -> Bytes,
     ) {
         self.run_jobs(|queues, finished| {
             if found.is_some() && queues.obstacle.is_some() {
@@ -137,23 +199,25 @@ impl<O: Operation> Ownership<O> {
             }
             let place = match waiter {
                 Waiter::Line(line) => Place::InLine(line as usize),
-                Waiter::Lone(number) => queues.lines.loners.remove(number, hash),
+                Waiter::Lone(number) => queues.lines.loners.remove(number),
             };
             let line = match place {
                 Place::InLine(line) => line,
                 Place::Alone(mut read) => {
                     // A long value is sent from the line that holds it.
                     if let Some(Ok(Found { value, left_out_bytes: 0, .. })) = found
-                        && value.as_ref().is_none_or(|value| value.bytes.len() < LONG_VALUE_BYTES)
-                        && let seen = Seen::Committed(value.as_ref().map(entry_of))
-                        && let Ok(dependency) = self.execute(queues, &mut read, seen)
+                        && value.is_none_or(|entry| entry.value.len() < LONG_VALUE_BYTES)
+                        && let Ok(dependency) = self.execute(queues, &mut read, Seen::Committed(*value))
                     {
                         return self.dispatch(partition, queues, read, dependency, finished);
                     }
                     queues.lines.open_for(read)
                 }
             };
-            self.end_load_of_line(partition, queues, line, found, finished);
+            let keep = |&Entry { kind, deadline_ms, value }| Value { kind, deadline_ms, bytes: share(value) };
+            let kept = found.map(|found| found.map(|found| found.map(keep)));
+            let kept = kept.as_ref().map(|kept| kept.as_ref().map_err(Error::clone));
+            self.end_load_of_line(partition, queues, line, kept, finished);
         });
     }
 }

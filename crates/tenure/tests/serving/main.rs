@@ -2,6 +2,7 @@
 
 mod access;
 mod applications;
+mod brief_reads;
 mod costly;
 mod cut_off;
 mod exporters;

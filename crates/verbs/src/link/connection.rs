@@ -8,14 +8,14 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use futures_util::future::{Either, select};
 use slab::Slab;
-use tenure_host::{Instant, Signal, Stream, hooks};
+use tenure_host::{Instant, Signal, Stream, hooks, prefetch};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::window::Window;
-use super::{LinkLost, Traffic};
+use super::{LinkLost, Received, Traffic};
 use crate::buffers::{Inbox, Outbox};
 use crate::wire::{Reply, Request, Status, Verb};
 
@@ -30,10 +30,19 @@ const LONGEST_HOLD: Duration = Duration::from_micros(500);
 /// After receiving this much in a row, a link lets the thread's other sockets have their turn.
 const RECEIVE_QUANTUM: usize = 512 << 10;
 
+/// Values for clients are received this much at a time, and used before the next read. So they pass through one buffer,
+/// which stays in the processor's cache.
+const WARM_BYTES: usize = 56 << 10;
+/// Their reader lets confirmations go first.
+const STEPS_TO_TAKE_ANSWERS: usize = 2;
+
+/// Past this, the processor's own prefetcher has taken over.
+const MOST_PREFETCHED_BYTES: usize = 1280;
+
 pub struct Answer {
     /// False for a `CAS` that found other bytes.
     pub done: bool,
-    pub bytes: Bytes,
+    pub bytes: Received,
 }
 
 /// A slot's index is its verb's tag, so it is not reused before the reply has come.
@@ -132,8 +141,29 @@ impl Connection {
     }
 
     /// Returns the verb's tag.
-    pub fn queue(&self, verb: Verb, address: u64, length: u32, expected: &[u8], new: Bytes) -> u32 {
-        let saturated = |bytes: &[u8]| u32::try_from(bytes.len()).unwrap_or(u32::MAX).into();
+    #[inline]
+    pub fn queue_read(&self, address: u64, length: u32) -> u32 {
+        self.queue(Verb::Read, address, length, [0; 2])
+    }
+
+    pub fn queue_mutation(&self, verb: Verb, address: u64, length: u32, expected: &[u8], new: Bytes) -> u32 {
+        let tag = self.queue(verb, address, length, [expected.len(), new.len()]);
+        if self.loss().is_none() {
+            let mut outbox = self.outbox.borrow_mut();
+            outbox.copy(expected);
+            outbox.share(new);
+            if self.keeps_cadence.get() {
+                self.traffic.cadence.note_mutation();
+            }
+        }
+        tag
+    }
+
+    /// All but the payload, whose two parts have these lengths.
+    #[inline(always)]
+    fn queue(&self, verb: Verb, address: u64, length: u32, payload: [usize; 2]) -> u32 {
+        let [expected_bytes, new_bytes] =
+            payload.map(|bytes| u32::try_from(bytes).unwrap_or(u32::MAX).into());
         let tag = self.slots.borrow().vacant_key() as u32;
         let request = Request {
             verb: (verb as u16).into(),
@@ -141,8 +171,8 @@ impl Connection {
             tag: tag.into(),
             address: address.into(),
             length: length.into(),
-            expected_bytes: saturated(expected),
-            new_bytes: saturated(&new),
+            expected_bytes,
+            new_bytes,
         };
         // Skipping only this verb would let later mutations apply without it.
         if request.verb().is_none() {
@@ -164,17 +194,18 @@ impl Connection {
             self.queued.notify();
         }
         outbox.copy(request.as_bytes());
-        if verb != Verb::Read {
-            outbox.copy(expected);
-            outbox.share(new);
-            if self.keeps_cadence.get() {
-                self.traffic.cadence.note_mutation();
-            }
-        }
         tag
     }
 
+    #[inline]
+    pub fn prefetch_answer(&self, tag: u32) {
+        if let Some(Slot::Answered(Ok(Answer { bytes, .. }))) = self.slots.borrow().get(tag as usize) {
+            prefetch(&bytes[..bytes.len().min(MOST_PREFETCHED_BYTES)]);
+        }
+    }
+
     /// Frees the slot when it returns the answer.
+    #[inline]
     pub fn poll_answer(&self, tag: u32, context: &Context<'_>) -> Poll<Result<Answer, LinkLost>> {
         let mut slots = self.slots.borrow_mut();
         if let Slot::Waiting { waker, .. } = &mut slots[tag as usize] {
@@ -235,20 +266,26 @@ impl Connection {
                 in_a_row = 0;
                 tenure_host::next_turn().await;
             }
+            if self.keeps_cadence.get() {
+                self.inbox.borrow_mut().curb(WARM_BYTES);
+                for _ in (0..STEPS_TO_TAKE_ANSWERS).filter(|_| !drained) {
+                    tenure_host::give_way().await;
+                }
+            }
         }
     }
 
     /// Delivers every whole reply in `bytes`, and returns the length of the next if it is known.
     fn deliver_all(&self, bytes: &mut BytesMut) -> Result<usize, LinkLost> {
-        let mut slots = self.slots.borrow_mut();
-        let (unanswered, mut answered_bytes) = (self.unanswered.get(), 0);
-        let next_bytes = loop {
-            let Ok((reply, _)) = Reply::read_from_prefix(bytes) else { break 0 };
-            let status = reply.status().ok_or(LinkLost::Garbled)?;
-            if bytes.len() < reply.message_bytes() {
-                break reply.message_bytes();
-            }
-            bytes.advance(Reply::BYTES);
+        let (whole_bytes, next_bytes) = measure(bytes)?;
+        if whole_bytes == 0 {
+            return Ok(next_bytes);
+        }
+        let (mut slots, frame) = (self.slots.borrow_mut(), Rc::new(bytes.split_to(whole_bytes).freeze()));
+        let (unanswered, mut answered_bytes, mut end) = (self.unanswered.get(), 0, 0);
+        while let Ok((reply, _)) = Reply::ref_from_prefix(&frame[end..]) {
+            let (status, start) = (reply.status().ok_or(LinkLost::Garbled)?, end + Reply::BYTES);
+            end += reply.message_bytes();
             self.synced_count.update(|count| count.max(reply.synced_count.get()));
             if status == Status::Heartbeat {
                 continue;
@@ -262,19 +299,18 @@ impl Connection {
                         Status::OutOfRange => Err(LinkLost::OutOfRange),
                         _ => Ok(Answer {
                             done: status == Status::Done,
-                            bytes: take_extended(bytes, payload_bytes as usize, *read_bytes as usize),
+                            bytes: Received::new(&frame, start..end, *read_bytes),
                         }),
                     });
                 }
                 Slot::Abandoned { read_bytes } => {
                     answered_bytes += *read_bytes as usize;
                     slots.remove(tag);
-                    bytes.advance(payload_bytes as usize);
                 }
                 _ => return Err(LinkLost::Garbled),
             }
             self.unanswered.update(|count| count - 1);
-        };
+        }
         if answered_bytes > 0 && self.held_until.take().is_some() {
             self.released.notify();
         }
@@ -307,16 +343,17 @@ impl Connection {
     }
 }
 
-/// Takes `count` bytes off the front, and restores the trailing zeros that the wire left out.
-fn take_extended(bytes: &mut BytesMut, count: usize, length: usize) -> Bytes {
-    if length == 0 {
-        return Bytes::new();
+/// The length of the whole replies that `bytes` begins with, and that of the next if it is known.
+fn measure(bytes: &[u8]) -> Result<(usize, usize), LinkLost> {
+    let mut end = 0;
+    while let Ok((reply, _)) = Reply::ref_from_prefix(&bytes[end..]) {
+        reply.status().ok_or(LinkLost::Garbled)?;
+        if bytes.len() - end < reply.message_bytes() {
+            return Ok((end, reply.message_bytes()));
+        }
+        end += reply.message_bytes();
+        // Replies in a row are mostly of one length.
+        bytes.get(end + 4 * reply.message_bytes()).inspect(|&byte| prefetch(byte));
     }
-    let payload = bytes.split_to(count);
-    if count == length {
-        return payload.freeze();
-    }
-    let mut extended = BytesMut::zeroed(length);
-    extended[..count].copy_from_slice(&payload);
-    extended.freeze()
+    Ok((end, 0))
 }

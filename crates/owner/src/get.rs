@@ -1,0 +1,187 @@
+//! S28: a job is a [brief read](tenure_orders::Get) or an order, and the first can become the second.
+
+use std::borrow::Cow;
+use std::rc::{Rc, Weak};
+
+use tenure_commands::STRING;
+use tenure_host::{Recycled, hooks, prefetch};
+use tenure_orders::{Get, Ordered};
+use tenure_resp::Reply;
+use tenure_store::{Access, Entry, Keys, Operation, Outcome, Receipt, Sending};
+
+use crate::job::{OrderJob, Source};
+use crate::owner::{Neighbour, Owner};
+
+pub(crate) type GetOf<N> = Recycled<Get<<<N as Neighbour>::Ordered as Ordered>::Reader>>;
+
+pub enum Job<N: Neighbour> {
+    Brief(Weak<Owner<N>>, GetOf<N>),
+    Whole(OrderJob<N>),
+    /// Its owner has gone, and with it whoever would have had the answer.
+    Void,
+}
+
+impl<N: Neighbour> Owner<N> {
+    #[inline(always)]
+    pub(crate) fn admit_get(self: &Rc<Self>, get: GetOf<N>) {
+        if self.waiting.is_empty() {
+            self.store.submit(get.partition, Job::Brief(Rc::downgrade(self), get));
+        } else {
+            self.admit(self.spell_out(get));
+        }
+    }
+
+    #[inline(never)]
+    fn spell_out(&self, get: GetOf<N>) -> Source<N> {
+        hooks::probe("owner: a brief read was spelt out");
+        Source::Neighbour(self.neighbour.spell_out(get))
+    }
+}
+
+impl<N: Neighbour> Job<N> {
+    #[inline(always)]
+    fn whole(&self) -> Option<&OrderJob<N>> {
+        if let Job::Whole(job) = self { Some(job) } else { None }
+    }
+
+    #[inline(never)]
+    fn into_whole(mut self) -> Option<OrderJob<N>> {
+        self.forget_reply();
+        let Job::Brief(owner, get) = self else { return None };
+        Some(OrderJob { source: owner.upgrade()?.spell_out(get), owner })
+    }
+}
+
+impl<N: Neighbour> Operation for Job<N> {
+    #[inline(always)]
+    fn key_count(&self) -> usize {
+        self.whole().map_or(1, OrderJob::key_count)
+    }
+
+    #[inline(always)]
+    fn key(&self, key: usize) -> &[u8] {
+        match self {
+            Job::Brief(_, get) => &get.key,
+            Job::Whole(job) => job.key(key),
+            Job::Void => &[],
+        }
+    }
+
+    #[inline(always)]
+    fn access(&self) -> Access {
+        self.whole().map_or(Access::Read, OrderJob::access)
+    }
+
+    fn is_always_needed(kind: u8) -> bool {
+        OrderJob::<N>::is_always_needed(kind)
+    }
+
+    fn needs_value(&self, key: usize) -> bool {
+        self.whole().is_none_or(|job| job.needs_value(key))
+    }
+
+    #[inline(always)]
+    fn session(&self) -> u64 {
+        if let Job::Brief(_, get) = self { get.session } else { self.whole().map_or(0, OrderJob::session) }
+    }
+
+    #[inline(always)]
+    fn may_reach(&self) -> bool {
+        self.whole().is_some_and(OrderJob::may_reach)
+    }
+
+    fn group(&self) -> u16 {
+        if let Job::Brief(_, get) = self { get.slot } else { self.whole().map_or(0, OrderJob::group) }
+    }
+
+    fn group_of(&self, key: usize) -> Option<u16> {
+        self.whole()?.group_of(key)
+    }
+
+    #[inline(always)]
+    fn prefetch(&self) {
+        match self {
+            Job::Brief(_, get) => prefetch(&**get),
+            Job::Whole(job) => job.prefetch(),
+            Job::Void => {}
+        }
+    }
+
+    #[inline(always)]
+    fn echo(&mut self, entry: Option<Entry<'_>>) -> bool {
+        let (owner, get) = match self {
+            Job::Brief(owner, get) => (owner, get),
+            Job::Whole(job) => return job.echo(entry),
+            Job::Void => return false,
+        };
+        let Some(owner) = owner.upgrade() else { return false };
+        if get.reply.is_some() || owner.shut_out.has(get.partition, get.generation) {
+            return false;
+        }
+        let reply = match entry.map(|entry| (entry, Reply::bulk_head(entry.value.len()))) {
+            None => owner.roll.cut(Reply::null_head(get.protocol), &[], &[]),
+            Some((Entry { kind: STRING, value, .. }, Some(head))) => owner.roll.cut(head, value, b"\r\n"),
+            Some(_) => return false,
+        };
+        owner.count_lookup(entry.is_some());
+        owner.replies.count(reply.len());
+        get.reply = Some(reply);
+        true
+    }
+
+    fn execute(&mut self, keys: &mut Keys<'_>) {
+        if let Job::Brief(..) = self {
+            *self = std::mem::replace(self, Job::Void).into_whole().map_or(Job::Void, Job::Whole);
+        }
+        if let Job::Whole(job) = self { job.execute(keys) } else { keys.undo() }
+    }
+
+    fn reply_bytes(&self) -> usize {
+        match self {
+            Job::Brief(_, get) => get.reply.as_deref().map_or(0, <[u8]>::len),
+            _ => self.whole().map_or(0, OrderJob::reply_bytes),
+        }
+    }
+
+    #[inline(always)]
+    fn forget_reply(&mut self) {
+        if let Job::Whole(job) = self {
+            job.forget_reply();
+        } else if let Job::Brief(owner, get) = self
+            && let Some(reply) = get.reply.take()
+        {
+            owner.upgrade().inspect(|owner| owner.replies.release_one(reply.len()));
+        }
+    }
+
+    #[inline(always)]
+    fn sending(&self) -> Option<Sending> {
+        self.whole()?.sending()
+    }
+
+    fn reply(&self) -> Option<Cow<'_, [u8]>> {
+        self.whole()?.reply()
+    }
+
+    fn abridged_reply(&self) -> Option<Vec<u8>> {
+        self.whole()?.abridged_reply()
+    }
+
+    fn replay(&mut self, receipt: Receipt) {
+        let Job::Whole(job) = self else { unreachable!("a read has no receipt") };
+        job.replay(receipt);
+    }
+
+    #[inline(always)]
+    fn finish(self, outcome: Outcome) {
+        match self {
+            Job::Brief(owner, get) if get.reply.is_some() && matches!(outcome, Outcome::Done) => {
+                if let Some(owner) = owner.upgrade() {
+                    owner.answer_get(get);
+                }
+            }
+            Job::Whole(job) => job.finish(outcome),
+            other => other.into_whole().into_iter().for_each(|job| job.finish(outcome.clone())),
+        }
+    }
+}
