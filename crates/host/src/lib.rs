@@ -6,6 +6,7 @@
 
 mod address;
 mod busyness;
+mod carousel;
 mod clock;
 mod descriptors;
 pub mod hooks;
@@ -31,13 +32,14 @@ use bytes::BytesMut;
 
 pub use address::{host_and_port, is_path};
 pub use busyness::time_busy;
+pub use carousel::Carousel;
 pub use clock::{Instant, latest_reading, machine, next_tick, now, sleep, sleep_until, timeout, wall_ms};
 pub use descriptors::Room;
 pub use mailbox::{Mailbox, Postbox};
 pub use names::look_up;
 pub use net::{Ends, Listener, Stream};
 pub use pending_callers::PendingCallers;
-pub use prefetch::prefetch;
+pub use prefetch::{prefetch, prefetch_beyond};
 pub use recycled::Recycled;
 pub use reloaded::Reloaded;
 pub use runtime::{Runtime, end_of_turn, give_way, next_turn, spawn, turn};

@@ -16,6 +16,14 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
+/// For an element of a queue that is being filled or emptied in order: brings in one that is some way on.
+#[inline(always)]
+pub fn prefetch_beyond<T>(element: &T) {
+    let start = std::ptr::from_ref(element).cast::<i8>().wrapping_add(4 * LINE_BYTES);
+    (0..size_of::<T>().div_ceil(LINE_BYTES))
+        .for_each(|line| prefetch_line(start.wrapping_add(line * LINE_BYTES)));
+}
+
 #[inline(always)]
 fn prefetch_line(_byte: *const i8) {
     #[cfg(target_arch = "x86_64")]

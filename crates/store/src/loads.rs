@@ -13,7 +13,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures_util::future::{Either, select};
 use tenure_cache::{Served, prefetch};
-use tenure_host::{Signal, hooks, sleep, spawn};
+use tenure_host::{Signal, hooks, prefetch_beyond, sleep, spawn};
 use tenure_partition::{Clue, Error, Found, Holders, Key, KeyHash, Nominee, Partition, QuickLookup};
 use tenure_pool::Pool;
 use tenure_verbs::Read;
@@ -139,13 +139,13 @@ impl<O: Operation> Loads<O> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn enqueue<O>(by_member: &mut ByMember<O>, reading: Reading<O>) {
     let member = usize::from(reading.nominee.member().0);
     if member >= by_member.len() {
         by_member.resize_with(member + 1, VecDeque::new);
     }
-    by_member[member].push_back(reading);
+    prefetch_beyond(by_member[member].push_back_mut(reading));
 }
 
 /// Takes a few loads at a time through each step of their lookups, so that they wait for memory together.
@@ -210,8 +210,9 @@ fn prefetch_ends<O: Operation>(readings: &VecDeque<Reading<O>>) {
         }
     };
     readings.get(1).inspect(|next| next.read.prefetch());
-    at(1, |read| read.work.prefetch());
-    at(2, |read| prefetch(&**read));
+    readings.get(4).inspect(|&later| prefetch_beyond(later));
+    at(2, |read| read.work.prefetch());
+    at(4, |read| prefetch(&**read));
 }
 
 impl<O: Operation> Ownership<O> {
@@ -228,7 +229,7 @@ impl<O: Operation> Ownership<O> {
         if wanted.is_empty() {
             loads.more_wanted.notify();
         }
-        wanted.push(Load { ownership: self.clone(), waiter, hash, wish });
+        prefetch_beyond(wanted.push_mut(Load { ownership: self.clone(), waiter, hash, wish }));
     }
 
     #[inline]

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::{Buf, Bytes, BytesMut};
 use smallvec::SmallVec;
-use tenure_host::Stream;
+use tenure_host::{Stream, prefetch_beyond};
 
 const SMALLEST_INBOX: usize = 2 << 10;
 const LARGEST_INBOX: usize = 256 << 10;
@@ -130,6 +130,7 @@ impl<P: Piece> Outbox<P> {
     pub fn copy(&mut self, bytes: &[u8]) {
         self.length += bytes.len();
         self.tail.extend_from_slice(bytes);
+        self.tail.last().inspect(|&last| prefetch_beyond(last));
     }
 
     pub fn push(&mut self, piece: P, length: usize) {

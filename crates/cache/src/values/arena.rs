@@ -9,8 +9,10 @@ use slab::Slab;
 use super::entry::{ALIGNMENT, Entry, write_hole};
 use super::table::Name;
 use crate::footprint::allocated;
+use crate::prefetch;
 
 pub(super) const LARGEST_SHARED_SEGMENT: usize = 64 << 10;
+const PREFETCHED_ENTRIES: usize = 8;
 const OFFSET_BITS: u32 = (LARGEST_SHARED_SEGMENT / ALIGNMENT).ilog2();
 /// One short of what a location can name, so that no table slot is all ones.
 const MOST_SEGMENTS: usize = (1 << (Location::BITS - OFFSET_BITS)) - 1;
@@ -156,7 +158,13 @@ impl Arena {
         if self.entry(location).is_hole() {
             self.merge_holes(location);
         }
-        self.hand.offset += self.entry(location).span();
+        let span = self.entry(location).span();
+        self.hand.offset += span;
+        // Neighbours are often of one length.
+        self.segments[location.segment]
+            .bytes
+            .get(location.offset + PREFETCHED_ENTRIES * span)
+            .inspect(|&it| prefetch(it));
         Some(location)
     }
 

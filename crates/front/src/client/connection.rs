@@ -74,7 +74,7 @@ pub struct Connection {
     pub follows_map: Cell<bool>,
     /// When `SCAN` last gave it keys.
     pub listed_at: Cell<Option<Instant>>,
-    stream: RefCell<Option<Stream>>,
+    pub(super) stream: RefCell<Option<Stream>>,
     pub input: RefCell<Input>,
     pub output: RefCell<Output>,
     pub refusals: RefCell<Refusals>,

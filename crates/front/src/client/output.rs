@@ -6,8 +6,7 @@ use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use smallvec::SmallVec;
-use tenure_host::Stream;
-use tenure_host::prefetch;
+use tenure_host::{Stream, prefetch, prefetch_beyond};
 use tenure_orders::Strip;
 
 use super::arena::CHUNK_BYTES;
@@ -195,11 +194,16 @@ impl Output {
 
     #[inline]
     pub fn reserve(&mut self, request_bytes: usize, is_unsized: bool) -> Ticket {
-        self.places.push_back(Place::Waiting { request_bytes, is_unsized });
+        prefetch_beyond(self.places.push_back_mut(Place::Waiting { request_bytes, is_unsized }));
         self.unsized_replies += usize::from(is_unsized);
         self.bytes += request_bytes;
         self.request_bytes += request_bytes;
         self.next_ticket() - 1
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        self.places.front().inspect(|&place| prefetch(place));
     }
 
     /// Returns whether there is now more to write.
@@ -316,6 +320,10 @@ impl Output {
             count -= reply.len();
             self.places.pop_front();
             self.first += 1;
+        }
+        if self.places.is_empty() {
+            // Rewinds the ring, so that a client with one request at a time keeps to one cache line.
+            self.places.clear();
         }
     }
 

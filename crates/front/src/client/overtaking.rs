@@ -28,6 +28,9 @@ pub struct Overtaking {
 impl Overtaking {
     #[inline]
     pub fn note_taken(&mut self, ticket: Ticket, slot: u16, is_write: bool, first_awaited: Ticket) {
+        if self.traces.back().is_some_and(|last| last.ticket < first_awaited) {
+            self.traces.clear();
+        }
         while self.traces.pop_front_if(|trace| trace.ticket < first_awaited).is_some() {}
         self.traces.push_back(Trace { ticket, slot, is_write, has_run: false, is_void: false });
     }

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{TimeSlice, hooks, latest_reading, next_turn, now};
+use tenure_host::{TimeSlice, hooks, latest_reading, next_turn, now, prefetch};
 use tenure_orders::OPERATION_BYTES;
 
 use super::{backlog, gets, late, pacing};
@@ -44,6 +44,7 @@ pub async fn read_requests(front: Rc<Front>, rotation: usize) {
             && bytes < GROUP_BYTES
             && let Some(connection) = rotation.next()
         {
+            prefetch(&*connection);
             receive(&front, &connection);
             bytes += connection.input.borrow().bytes();
             group.push(connection);

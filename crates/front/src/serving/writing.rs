@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::select;
-use tenure_host::{Instant, TimeSlice, end_of_turn, latest_reading, now, sleep_until};
+use tenure_host::{Instant, TimeSlice, end_of_turn, latest_reading, now, prefetch, sleep_until};
 
 use super::backlog;
 use crate::client::Connection;
@@ -40,7 +40,10 @@ pub(super) async fn write_replies(front: Rc<Front>) {
         }
         let now = latest_reading();
         std::mem::swap(&mut batch, &mut clients.to_write.borrow_mut());
-        for connection in batch.drain(..) {
+        while let Some(connection) = batch.pop_front() {
+            // These arrive during the system call.
+            batch.get(1).inspect(|later| prefetch::<Connection>(later));
+            batch.front().inspect(|next| next.output.borrow().prefetch());
             if time_slice.seems_over() {
                 time_slice.next().await;
             }

@@ -6,9 +6,8 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use slab::Slab;
 use smallvec::smallvec;
-use tenure_host::{hooks, prefetch};
+use tenure_host::{Carousel, hooks, prefetch};
 use tenure_partition::{Error, Found, KeyHash, Partition, Value};
 
 use super::{Lines, Waiting};
@@ -43,14 +42,14 @@ struct Loner<O> {
 
 pub(super) struct Loners<O> {
     /// Each entry lasts as long as its load.
-    reads: Slab<Loner<O>>,
+    reads: Carousel<Loner<O>>,
     /// Chains of those that are still alone. Every job looks here, and mostly finds an empty one.
     buckets: Vec<u32>,
 }
 
 impl<O> Default for Loners<O> {
     fn default() -> Self {
-        Loners { reads: Slab::new(), buckets: Vec::new() }
+        Loners { reads: Carousel::default(), buckets: Vec::new() }
     }
 }
 
@@ -76,10 +75,10 @@ impl<O> Loners<O> {
         if self.reads.len() * BUCKETS_PER_READ >= self.buckets.len() {
             self.refile(4 * (self.reads.len() + 1));
         }
-        let (number, print, bucket) =
-            (self.reads.vacant_key() as u32, hash.full as u32, self.bucket_of(hash.full as u32));
-        let next = std::mem::replace(&mut self.buckets[bucket], number);
-        self.reads.insert(Loner { place: Place::Alone(read), print, next });
+        let (print, bucket) = (hash.full as u32, self.bucket_of(hash.full as u32));
+        let number =
+            self.reads.insert(Loner { place: Place::Alone(read), print, next: self.buckets[bucket] }) as u32;
+        self.buckets[bucket] = number;
         Waiter::Lone(number)
     }
 

@@ -10,8 +10,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures_util::future::{Either, select};
-use slab::Slab;
-use tenure_host::{Instant, Signal, Stream, hooks, prefetch};
+use tenure_host::{Carousel, Instant, Signal, Stream, hooks, prefetch, prefetch_beyond};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::window::Window;
@@ -62,7 +61,7 @@ pub struct Connection {
     pub keeps_cadence: Cell<bool>,
     /// Whether the cadence counts it as busy.
     is_busy: Cell<bool>,
-    slots: RefCell<Slab<Slot>>,
+    slots: RefCell<Carousel<Slot>>,
     inbox: RefCell<Inbox>,
     outbox: RefCell<Outbox>,
     unanswered: Cell<usize>,
@@ -164,7 +163,8 @@ impl Connection {
     fn queue(&self, verb: Verb, address: u64, length: u32, payload: [usize; 2]) -> u32 {
         let [expected_bytes, new_bytes] =
             payload.map(|bytes| u32::try_from(bytes).unwrap_or(u32::MAX).into());
-        let tag = self.slots.borrow().vacant_key() as u32;
+        let read_bytes = if verb == Verb::Read { length } else { 0 };
+        let tag = self.slots.borrow_mut().insert(Slot::Waiting { read_bytes, waker: None }) as u32;
         let request = Request {
             verb: (verb as u16).into(),
             is_unhurried: u16::from(tenure_host::is_taking_it_easy()).into(),
@@ -178,12 +178,10 @@ impl Connection {
         if request.verb().is_none() {
             self.lose(LinkLost::Oversized);
         }
-        let mut slots = self.slots.borrow_mut();
         if let Some(loss) = self.loss() {
-            return slots.insert(Slot::Answered(Err(loss))) as u32;
+            self.slots.borrow_mut()[tag as usize] = Slot::Answered(Err(loss));
+            return tag;
         }
-        let read_bytes = if verb == Verb::Read { length } else { 0 };
-        slots.insert(Slot::Waiting { read_bytes, waker: None });
         self.window.note_asked(read_bytes);
         self.outbox_has_reads.update(|has| has || read_bytes > 0);
         self.unanswered.update(|count| count + 1);
@@ -291,7 +289,7 @@ impl Connection {
                 continue;
             }
             let (tag, payload_bytes) = (reply.tag.get() as usize, reply.payload_bytes.get());
-            match slots.get_mut(tag).ok_or(LinkLost::Garbled)? {
+            match slots.get_mut(tag).inspect(|slot| prefetch_beyond(&**slot)).ok_or(LinkLost::Garbled)? {
                 Slot::Waiting { read_bytes, waker } if payload_bytes <= *read_bytes => {
                     answered_bytes += *read_bytes as usize;
                     waker.take().into_iter().for_each(Waker::wake);
@@ -337,7 +335,7 @@ impl Connection {
 
     /// A worker has many links, and each would otherwise keep the memory of its greatest burst.
     fn trim(&self) {
-        self.slots.borrow_mut().shrink_to_fit();
+        self.slots.borrow_mut().trim();
         self.inbox.borrow_mut().trim();
         self.outbox.borrow_mut().trim();
     }
