@@ -23,6 +23,8 @@ With three workers on a busy machine, 102,000 and 95,000 a second became 121,000
 
 ## The limit was not found
 
+It was [found later](steady-cleaning.md).
+
 - A closed loop gathers at its slowest node, so a long p99 shows only that one node is slow. Pure `GET`s have it too.
 - Partitions saw 3 to 13% free on their pairs in one run. If members are unevenly full, the fullest one's puts are rationed while others have room. Not measured by member.
 - A put costs the memory nodes about as much CPU as the compute nodes, and they have 4 cores of the 16. A third of their serving threads' time is copying.

@@ -35,6 +35,8 @@ pub fn read(node: &Node) -> Vec<Reading> {
         ("Pool", Counter, "pool_confirmations", pool.lease_reads(), "Verbs that confirmed ownership"),
         ("Pool", Counter, "pool_bytes_written", store.bytes_written, "Bytes of records, survivors and checkpoints"),
         ("Pool", Counter, "survivor_bytes", store.survivor_bytes, "Bytes of live records that cleaning copied"),
+        ("Pool", Counter, "cleaning_microseconds", store.cycle_microseconds, "How long checkpoints and their cleaning took. A thread runs up to four at once"),
+        ("Pool", Counter, "room_wait_microseconds", store.room_wait_microseconds, "How long batches of writes waited for room in the pool"),
         ("Pool", Counter, "relocated_bytes", store.relocated_bytes, "Of those, the bytes that went to other memory nodes than they came from"),
         ("Pool", Counter, "reappended_bytes", store.reappended_bytes, "Bytes of writes that were in flight when their owner and a copy failed together, and were written again"),
         ("Pool", Counter, "log_cuts", store.cuts, "Times that a log left a pair of memory nodes"),

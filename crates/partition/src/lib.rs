@@ -45,7 +45,7 @@ pub use copies::{
     drain_together, exposed_bytes, insist_on_room_after_moves, insist_on_room_at, is_dispensable,
     keep_orders, repair, replace_empty_disks, survey, zone_warning,
 };
-pub use cycle::Urgency;
+pub use cycle::{MOST_CYCLES, Urgency};
 pub use error::Error;
 pub use expiry::{Overdue, Review};
 pub use geometry::{KeyHash, Limits};

@@ -42,6 +42,8 @@ pub struct Stats {
     /// Records, survivors and checkpoints.
     pub bytes_written: u64,
     pub survivor_bytes: u64,
+    pub cycle_microseconds: u64,
+    pub room_wait_microseconds: u64,
     /// Of the survivors, those that went to other memory nodes than they came from.
     pub relocated_bytes: u64,
     /// Of writes that were in flight when their owner and one of their copies failed together.
@@ -109,6 +111,8 @@ impl<O: Operation> Store<O> {
             receipts_forgotten: counters.receipts_forgotten.get(),
             bytes_written: written.bytes_written.get(),
             survivor_bytes: written.survivor_bytes.get(),
+            cycle_microseconds: written.time_in_cycles.get().as_micros() as u64,
+            room_wait_microseconds: written.time_awaiting_room.get().as_micros() as u64,
             relocated_bytes: written.relocated_bytes.get(),
             reappended_bytes: written.reappended_bytes.get(),
             cuts: written.cuts.get(),

@@ -6,14 +6,12 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use tenure_host::{next_tick, now, spawn, timeout};
-use tenure_partition::{Error, Urgency};
+use tenure_partition::{Error, MOST_CYCLES, Urgency};
 
 use crate::ownership::Ownership;
 use crate::{Operation, Standing, Store};
 
 pub(crate) const TICK: Duration = Duration::from_millis(100);
-/// A cycle holds its partition's index and survivors in memory.
-const MOST_CYCLES: usize = 4;
 /// Cycles compete with requests, so more than this run only if space is tight, a tail is [`OVERDUE`], or copies are
 /// being repaired.
 const USUAL_CYCLES: usize = 1;

@@ -25,12 +25,12 @@ mod victims;
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
-use tenure_host::{Instant, hooks, now};
+use tenure_host::{Instant, hooks, now, random_below};
 use tenure_pool::MemberId;
 
 use self::allowance::Allowance;
 pub(crate) use self::losses::Losses;
-pub use self::urgency::Urgency;
+pub use self::urgency::{MOST_CYCLES, Urgency};
 use crate::copies::Checks;
 use crate::format::manifest::Holding;
 use crate::format::place::Segment;
@@ -50,6 +50,8 @@ pub(crate) struct Cleaner {
     pub checks: Checks,
     /// Or when the partition arrived.
     ended_at: Instant,
+    /// Scales the tail at which the next is due. Partitions that are written to evenly would otherwise keep in step.
+    interval: f32,
     allowance: Allowance,
     /// T10: the garbage that is still to be cleaned at any price.
     debt_bytes: usize,
@@ -73,6 +75,7 @@ impl Default for Cleaner {
             pages: None,
             checks: Checks::default(),
             ended_at: now(),
+            interval: 1.0,
             allowance: Allowance::default(),
             debt_bytes: 0,
             failure: None,
@@ -114,6 +117,7 @@ impl Cleaner {
     }
 
     fn note_end(&mut self, failure: Option<Error>) {
+        self.interval = (80 + random_below(41)) as f32 / 100.0;
         self.failed_again = failure == self.failure;
         (self.ended_at, self.failure) = (now(), failure);
     }
@@ -170,7 +174,10 @@ impl Partition {
             let garbage_bytes = survivors.garbage_bytes;
             self.publish_checkpoint(&snapshot, draft, survivors).await.inspect(|()| self.repay(garbage_bytes))
         };
+        self.site.space.cycles.update(|cycles| cycles + 1);
         let outcome = outcome.await;
+        self.site.space.cycles.update(|cycles| cycles - 1);
+        self.segments().counters.time_in_cycles.update(|total| total + began.elapsed());
         if is_repair {
             self.site.repair_pace.note_cycle(began, copied, now());
         }

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use futures_util::future::join;
 use tenure_host::hooks;
 use tenure_pool::{Health, MemberId, Members};
 
@@ -59,9 +60,11 @@ impl Partition {
         dead: &[Segment],
     ) -> Result<Vec<Claimed>, Error> {
         let (space, claimant) = (&self.site.space, self.claimant());
-        let free_pages = space.claim_anywhere(claimant, for_pages).await;
         let (mut loan, for_survivors) = (Loan { dead, claimed: Vec::new() }, survivors.spool.new_segments());
-        if let Some(pair) = survivors.pair.as_ref().filter(|_| for_survivors > 0) {
+        let claim_for_survivors = async {
+            let Some(pair) = survivors.pair.as_ref().filter(|_| for_survivors > 0) else {
+                return Ok(Vec::new());
+            };
             space.check_choice(self.id, pair)?;
             // Survivors that come from other members must leave the room for deletes. What dies here is owed to the pages.
             let leave = |member, more, quota: Quota| match quota.total - quota.survivors {
@@ -70,8 +73,11 @@ impl Partition {
             };
             let claiming = space.claim_with_reserve(pair, claimant, for_survivors, leave);
             let claimed = self.unless_it_lags(survivors.folded_on(), claiming).await?;
-            loan.claimed = claimed.ok_or_else(|| self.why_no_room(pair))?;
-        }
+            claimed.ok_or_else(|| self.why_no_room(pair))
+        };
+        let (free_pages, claimed) =
+            join(space.claim_anywhere(claimant, for_pages), claim_for_survivors).await;
+        loan.claimed = claimed?;
         let missing = |loan: &Loan<'_>| for_survivors + for_pages - free_pages.len() - loan.claimed.len();
         for (pair, credit) in loan.credits() {
             let count = credit.min(missing(&loan));

@@ -14,9 +14,9 @@ use crate::format::record::{self, Record};
 use crate::segments::Cursor;
 use crate::{Error, Partition};
 
-// Bound the buffers on both sides, and the time for which one read holds up requests.
-const RECORDS_AT_ONCE: usize = 512;
-const RECORDS_AT_ONCE_BYTES: usize = 192 << 10;
+// Bound the buffers on both sides, and the time for which one read holds up requests. A usual cycle takes one round trip.
+const RECORDS_AT_ONCE: usize = 2048;
+const RECORDS_AT_ONCE_BYTES: usize = 1 << 20;
 const ENTRIES_AT_ONCE: usize = 64 << 10;
 
 pub(super) struct Survivors {

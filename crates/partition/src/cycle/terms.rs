@@ -8,13 +8,14 @@ use tenure_pool::{Health, MemberId, Members};
 
 use crate::Partition;
 
-/// With this share of a node free, only segments that are almost dead are cleaned.
-const RELAXED_FREE_SHARE: f32 = 0.12;
-/// With this share free, any garbage is. It is above the share at which puts are held back, so that they do not
+/// With this much, only segments that are almost dead are cleaned.
+const RELAXED_HEADROOM: f32 = 0.12;
+/// With this little, any garbage is. It is above the share at which puts are held back, so that they do not
 /// wait for a cleaner that is still passing victims over.
-const DESPERATE_FREE_SHARE: f32 = 0.03;
+const DESPERATE_HEADROOM: f32 = 0.03;
 /// With more free, victims that have a copy out of reach wait for it. Most are back before their room is needed.
 const LOW_FREE_SHARE: f32 = 0.06;
+const HEADROOM_PER_GROWTH: f32 = 3.0;
 const LEAST_LIVE_BAR: f32 = 0.04;
 pub(super) const MOST_LIVE_BAR: f32 = 0.93;
 
@@ -23,10 +24,25 @@ pub(super) struct Terms {
     pub member: MemberId,
     /// C21: whether that member's copies are folded. Otherwise the survivors get two new copies.
     pub folds: bool,
-    /// The least garbage per live byte that is worth cleaning.
-    pub bar: f32,
+    headroom: f32,
     pub is_tight: bool,
     pub is_starved: bool,
+}
+
+impl Terms {
+    /// The least garbage per live byte that is worth cleaning, for a cycle that would otherwise leave its partition larger by
+    /// the share `growth`. It is judged as if all partitions grew so. By the present headroom alone they would all clean
+    /// nothing until space was tight, and then all at once.
+    pub fn bar(&self, growth: f32) -> f32 {
+        let foreseen = if self.folds {
+            0.0
+        } else {
+            (growth * HEADROOM_PER_GROWTH).clamp(0.0, RELAXED_HEADROOM - DESPERATE_HEADROOM)
+        };
+        let live = ((RELAXED_HEADROOM - self.headroom + foreseen) / (RELAXED_HEADROOM - DESPERATE_HEADROOM))
+            .clamp(LEAST_LIVE_BAR, MOST_LIVE_BAR);
+        (1.0 - live) / live
+    }
 }
 
 impl Partition {
@@ -40,7 +56,7 @@ impl Partition {
                 || hooks::sabotaged("C11.waits")
         };
         let mut members = Members::from_iter(pair.iter().copied().filter(takes_part));
-        members.sort_by_key(|&member| (!space.is_starved(member), space.free_share(member).to_bits()));
+        members.sort_by_key(|&member| (!space.is_starved(member), space.headroom(member).to_bits()));
         let (&member, others) = members.split_first()?;
         let (free, is_starved) = (space.free_share(member), space.is_starved(member));
         // C11: a failure copies no value to another member.
@@ -57,9 +73,7 @@ impl Partition {
             || others
                 .iter()
                 .any(|&other| are_folded && space.is_starved(other) || hooks::provoke("cycle: fold"));
-        let live = ((RELAXED_FREE_SHARE - free) / (RELAXED_FREE_SHARE - DESPERATE_FREE_SHARE))
-            .clamp(LEAST_LIVE_BAR, MOST_LIVE_BAR);
-        let (bar, is_tight) = ((1.0 - live) / live, space.is_any_tight(&members));
-        (!folds || space.is_fit(member)).then_some(Terms { member, folds, bar, is_tight, is_starved })
+        let (headroom, is_tight) = (space.headroom(member), space.is_any_tight(&members));
+        (!folds || space.is_fit(member)).then_some(Terms { member, folds, headroom, is_tight, is_starved })
     }
 }

@@ -18,6 +18,8 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 const PAUSE_BETWEEN_CLEANINGS: Duration = Duration::from_secs(1);
 /// Above all cleaning, which under load is always due somewhere. Repair's rests leave that its turn.
 const REPAIR: Urgency = Urgency(2.0);
+/// Of one worker at once. Each holds its partition's index and survivors in memory, and takes space before it frees any.
+pub const MOST_CYCLES: usize = 4;
 
 /// How much a partition needs a cycle. It is due from 1.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
@@ -46,7 +48,9 @@ impl Partition {
             (log.records, (changes * 8).min(2 * MOST_CHANGES)),
             (log.chain.links.len() - 1, (holdings / 8).clamp(4, 16).max(4 * index_segments)),
         ];
-        Urgency(shares.into_iter().map(|(used, allowed)| used as f32 / allowed as f32).fold(0.0, f32::max))
+        let fullest =
+            shares.into_iter().map(|(used, allowed)| used as f32 / allowed as f32).fold(0.0, f32::max);
+        Urgency(fullest / self.cleaner.borrow().interval)
     }
 
     /// By the tail's length and by the pool's need for space, which starts cycles in idle partitions too (S10).

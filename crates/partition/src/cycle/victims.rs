@@ -16,6 +16,8 @@ use crate::format::place::{Segment, SegmentCopy};
 const BARGAIN: f32 = 3.0;
 /// Bounds a cycle's memory, and the burst that it adds to the memory node's journal.
 const SURVIVOR_SEGMENTS: usize = 10;
+/// One that is late has a longer log to make up for, and may take up to twice that.
+const SURVIVORS_PER_LOG_SEGMENT: usize = 2;
 /// For folding, and for a repair that hurries.
 const LARGE_CYCLE_SEGMENTS: usize = 32;
 /// However large the index is.
@@ -33,6 +35,20 @@ pub(super) struct Victims {
     pub cut_short: bool,
     /// What is left for the next cycle.
     pub allowance: Allowance,
+}
+
+/// What a cycle's log adds to its partition.
+#[derive(Clone, Copy, Default)]
+struct Growth {
+    log_segments: usize,
+    rows: usize,
+}
+
+impl Growth {
+    /// As a share of the partition, once so many segments' worth of garbage is reclaimed.
+    fn after(self, reclaimed: f32) -> f32 {
+        (self.log_segments as f32 - reclaimed) / self.rows.max(1) as f32
+    }
 }
 
 /// One member's segment, with the rows that keep it in use. There are several only where copies are folded.
@@ -66,14 +82,15 @@ impl Partition {
     ) -> Victims {
         let cleaner = self.cleaner.borrow();
         let allowance = cleaner.allowance.after(log_segments, cleaner.ended_at.elapsed());
-        let mut classes = self.rank(table, clock, open_log).into_iter().peekable();
+        let growth = Growth { log_segments, rows: table.len() };
+        let mut classes = self.rank(table, clock, open_log, growth).into_iter().peekable();
         if classes.peek().is_none() {
             return Victims::default();
         }
-        let taken = classes.find_map(|class| self.take_from(&class, allowance));
+        let taken = classes.find_map(|class| self.take_from(&class, allowance, growth));
         let mut victims = taken.unwrap_or(Victims { allowance, ..Victims::default() });
-        victims.cut_short =
-            victims.cut_short || classes.any(|class| self.take_from(&class, victims.allowance).is_some());
+        victims.cut_short = victims.cut_short
+            || classes.any(|class| self.take_from(&class, victims.allowance, Growth::default()).is_some());
         if !victims.cut_short {
             victims.allowance = victims.allowance.without_savings();
         }
@@ -81,13 +98,17 @@ impl Partition {
     }
 
     /// `None` if they must wait, so that they do not stand in the way of another class's.
-    fn take_from(&self, class: &Class, allowance: Allowance) -> Option<Victims> {
+    fn take_from(&self, class: &Class, allowance: Allowance, growth: Growth) -> Option<Victims> {
         let (size, terms) = (self.segments().geometry.segment_bytes, class.terms.as_ref());
         let folded_on = terms.filter(|terms| terms.folds).map(|terms| terms.member);
-        let room = size * self.room_for_survivors(class);
+        let room = size * self.room_for_survivors(class, growth.log_segments);
         let mut victims = Victims { folded_on, allowance, ..Victims::default() };
         for Candidate { slots, live_bytes, worth } in &class.worthy {
             let (garbage, mut allowance) = (size.saturating_sub(*live_bytes), victims.allowance);
+            let growth = growth.after(victims.garbage_bytes as f32 / size as f32);
+            if terms.is_some_and(|terms| !terms.is_starved && worth * terms.bar(0.0) < terms.bar(growth)) {
+                break;
+            }
             let is_unpaced = *worth >= BARGAIN || terms.is_some_and(|terms| terms.is_tight || terms.folds);
             if !allowance.spend(garbage as f32 / size as f32) && !is_unpaced {
                 break;
@@ -126,14 +147,15 @@ impl Partition {
     }
 
     /// In segments.
-    fn room_for_survivors(&self, class: &Class) -> usize {
+    fn room_for_survivors(&self, class: &Class, log_segments: usize) -> usize {
         let index_segments =
             self.index.borrow().checkpoint.page_bytes() / self.segments().geometry.segment_bytes;
         let is_hurried = class.is_repair && self.site.is_repair_hurried();
         // The last binder is left part empty, so folding takes more victims to gain.
         let folds = class.terms.as_ref().is_some_and(|terms| terms.folds);
         let least = if is_hurried || folds { LARGE_CYCLE_SEGMENTS } else { SURVIVOR_SEGMENTS };
-        let segments = (least + 4 * index_segments).min(MOST_SURVIVOR_SEGMENTS);
+        let for_log = (SURVIVORS_PER_LOG_SEGMENT * log_segments).min(2 * SURVIVOR_SEGMENTS);
+        let segments = (least + 4 * index_segments).clamp(for_log, MOST_SURVIVOR_SEGMENTS);
         match class.terms {
             Some(Terms { is_starved: true, member, .. }) => {
                 let written = if folds { &[member] } else { &class.pair[..] };
@@ -155,7 +177,7 @@ impl Partition {
 
     /// The classes that have segments which clear their bar, the one with the best first. Segments that are still being
     /// written to are spared.
-    fn rank(&self, table: &[Holding], clock: u32, open_log: Option<Segment>) -> Vec<Class> {
+    fn rank(&self, table: &[Holding], clock: u32, open_log: Option<Segment>, growth: Growth) -> Vec<Class> {
         let size = self.segments().geometry.segment_bytes;
         let (cleaner, ceiling) = (self.cleaner.borrow(), self.fullest_segment().min(MOST_LIVE_BAR));
         let debtors_ceiling = self.debtors_ceiling();
@@ -171,9 +193,11 @@ impl Partition {
                 let is_bad = |row: &Holding| {
                     self.segments().bad_copies.lack(self.id, row.segment).may_be_on(terms.member)
                 };
-                match weight * (1.0 - live) / live / terms.bar {
+                match weight * (1.0 - live) / live / terms.bar(0.0) {
                     _ if terms.folds && rows().any(is_bad) => 0.0,
-                    worth if worth >= 1.0 && live <= ceiling => worth,
+                    worth if worth * terms.bar(0.0) >= terms.bar(growth.after(0.0)) && live <= ceiling => {
+                        worth
+                    }
                     _ if terms.is_starved && debtors_ceiling.is_some_and(|ceiling| live <= ceiling) => {
                         hooks::probe("cycle: thin garbage was worth cleaning, to repay the reserve");
                         // After all the others, and by garbage alone: an old segment that is nearly full frees nothing.

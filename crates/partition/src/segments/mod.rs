@@ -29,6 +29,9 @@ pub struct Counters {
     /// Of the writes that were in flight when their owner and one of their copies failed together (C8).
     pub reappended_bytes: Cell<u64>,
     pub checkpoints: Cell<u64>,
+    pub time_in_cycles: Cell<Duration>,
+    /// Of batches, for their segments.
+    pub time_awaiting_room: Cell<Duration>,
     pub segments_freed: Cell<u64>,
     pub cuts: Cell<u64>,
 }

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use crate::format::header::Header;
 
-const MOST_SEEN: usize = 24;
+const MOST_SEEN: usize = 64;
 /// Frees come in bursts.
-const MOST_FREED: usize = 64;
+const MOST_FREED: usize = 256;
 
 /// A segment's index, and the header that a claim must expect.
 pub(super) type Candidate = (u32, Header);

@@ -193,6 +193,8 @@ impl Space {
     async fn claim_copies(self: &Rc<Self>, member: MemberId, position: usize, claimed: &[Claimed]) {
         let (knowledge, mut fruitless, mut has_lost) = (self.knowledge(member), 0, false);
         let lacking = || claimed.iter().filter(|claimed| claimed.lacks(position));
+        // At once, or all the claims of one commit would see the same room.
+        knowledge.drift.note_freed(-(claimed.len() as f32));
         while lacking().count() > 0 && self.search(member, lacking().count(), &mut fruitless).await {
             let candidates = knowledge.candidates.borrow_mut().take(lacking().count());
             let attempts = (lacking().zip(candidates)).map(|(claimed, (index, header))| {
@@ -207,6 +209,7 @@ impl Space {
                 knowledge.candidates.borrow_mut().note_losses();
             }
         }
+        knowledge.drift.note_freed(lacking().count() as f32);
         self.survey_after_claims(member, claimed.len() - lacking().count());
     }
 

@@ -10,6 +10,7 @@ mod claim;
 mod demand;
 mod free;
 mod headers;
+mod headroom;
 mod pairs;
 mod reserve;
 mod shares;
@@ -55,6 +56,8 @@ pub(crate) struct Space {
     balance: Balance,
     throttle: Throttle,
     shedding: Shedding,
+    /// Those that are under way.
+    pub cycles: Cell<usize>,
     full: Cell<bool>,
     /// From when cleaning leaves no room for copies in different zones, until some is seen again.
     are_zones_full: Cell<bool>,
@@ -71,6 +74,7 @@ impl Space {
             balance: Balance::default(),
             throttle: Throttle::default(),
             shedding: Shedding::default(),
+            cycles: Cell::new(0),
             full: Cell::new(false),
             are_zones_full: Cell::new(false),
             unreached: RefCell::default(),

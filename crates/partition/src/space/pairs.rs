@@ -19,7 +19,7 @@ use super::{Claimant, Claimed, Space};
 use crate::Partition;
 use crate::format::reserve::Quota;
 
-/// New segments leave a usual memory node when it has less free than this and another node has plenty.
+/// New segments leave a usual memory node when it has less headroom than this and another node has plenty.
 const CROWDED: f32 = 0.04;
 const PLENTY: f32 = 0.2;
 /// More than the error of two estimates of the free share.
@@ -99,6 +99,10 @@ impl Space {
         }
     }
 
+    fn is_crowded(&self, member: MemberId) -> bool {
+        self.headroom(member) < CROWDED
+    }
+
     fn has_room(&self, member: MemberId) -> bool {
         !self.is_tight(member) && !self.is_starved(member)
     }
@@ -107,9 +111,8 @@ impl Space {
     /// that what had to stay together is not moved again and again.
     pub fn can_separate(&self, members: &[MemberId]) -> bool {
         let (pool, sharing) = (&self.segments.pool, self.segments.pool.sharing(members));
-        let is_roomy = |&member: &MemberId| {
-            self.is_fit(member) && self.has_room(member) && self.free_share(member) >= CROWDED
-        };
+        let is_roomy =
+            |&member: &MemberId| self.is_fit(member) && self.has_room(member) && !self.is_crowded(member);
         sharing != Sharing::Nothing
             && pool
                 .least_sharing(pool.members().into_iter().filter(is_roomy))
@@ -157,7 +160,7 @@ impl Space {
     /// Whether a lasting shortage would give the partition a pair with room, which it may not use until then.
     pub(super) fn has_room_afar(&self, partition: PartitionId) -> bool {
         let mut roomy = self.preferred_members(partition);
-        roomy.retain(|&member| self.has_room(member) && self.free_share(member) >= CROWDED);
+        roomy.retain(|&member| self.has_room(member) && !self.is_crowded(member));
         roomy.iter().any(|&member| !self.is_near(partition, member)) && self.pair_among(&roomy).is_some()
     }
 
@@ -176,7 +179,7 @@ impl Space {
             |member: MemberId| match (usual.iter().position(|&seat| seat == member), self.free_share(member))
             {
                 (None, free) => free,
-                (Some(_), free) if free < CROWDED => PLENTY,
+                (Some(_), _) if self.is_crowded(member) => PLENTY,
                 (Some(position), _) => 3.0 - position as f32,
             };
         // The bits of a float that is not negative are in its order.
@@ -197,9 +200,7 @@ impl Space {
             members = near;
         } else if !members.iter().all(is_near) {
             // Going back for each segment that a near one frees would cut the log twice.
-            members.sort_by_key(|&member| {
-                (self.segments.pool.health(member), self.free_share(member) < CROWDED)
-            });
+            members.sort_by_key(|&member| (self.segments.pool.health(member), self.is_crowded(member)));
         }
         members
     }

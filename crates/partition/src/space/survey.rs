@@ -11,6 +11,7 @@ use tenure_pool::{Lane, MemberId};
 
 use super::Space;
 use super::candidates::Candidates;
+use super::headroom::Drift;
 use super::stranding::Stranding;
 use crate::Partition;
 use crate::format::header::{Header, State};
@@ -18,7 +19,7 @@ use crate::format::place::{Segment, SegmentCopy};
 
 /// The estimates rest on about this many of the latest headers.
 pub(super) const WINDOW: u32 = 512;
-const HEADERS_PER_CLAIM: u32 = 12;
+const HEADERS_PER_CLAIM: u32 = 6;
 const PATROL_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_TICKS: u32 = 10;
 const IDLE_HEADERS: u32 = 32;
@@ -31,13 +32,14 @@ const SWEEP_AFTER_TAKEOVER: u32 = 8192;
 #[derive(Default)]
 pub(super) struct Knowledge {
     /// How many it has. Its number may go to a member of another size.
-    segments: u32,
+    pub segments: u32,
     position: Cell<u32>,
     /// Coprime with the number of segments, so a lap visits each once. Every worker has its own: one that
     /// followed in another's steps would see only what that one had claimed.
     stride: OnceCell<u64>,
     sampled: Cell<u32>,
     free_share: Cell<f32>,
+    pub drift: Drift,
     pub stranding: Stranding,
     pub candidates: RefCell<Candidates>,
     pub exhausted_at: Cell<Option<Instant>>,
@@ -63,6 +65,11 @@ pub(super) struct Knowledge {
 }
 
 impl Knowledge {
+    /// Until it is sampled, enough not to clean.
+    pub fn free_share(&self) -> f32 {
+        if self.sampled.get() > 0 { self.free_share.get() } else { 0.15 }
+    }
+
     pub fn was_just_exhausted(&self) -> bool {
         self.exhausted_at.get().is_some_and(|at| at.elapsed() < Duration::from_millis(50))
     }
@@ -89,9 +96,9 @@ impl Space {
         known.clone()
     }
 
-    /// The estimated share of the node's segments that are free. Until it is sampled, enough not to clean.
+    /// The estimated share of the node's segments that are free.
     pub fn free_share(&self, member: MemberId) -> f32 {
-        self.sampled_free_share(member).unwrap_or(0.15)
+        self.knowledge(member).free_share()
     }
 
     pub(super) fn sampled_free_share(&self, member: MemberId) -> Option<f32> {
@@ -133,6 +140,8 @@ impl Space {
 
     pub(super) fn note_freed(&self, member: MemberId, index: u32, header: Header) {
         self.knowledge(member).candidates.borrow_mut().note_freed((index, header));
+        self.knowledge(member).drift.note_freed(1.0);
+        self.throttle.wake();
         self.note_room();
     }
 
@@ -213,6 +222,7 @@ impl Space {
         knowledge.sampled.set(sampled);
         let free = knowledge.free_share.get() * (sampled - count) as f32 + sample.free as f32;
         knowledge.free_share.set(free / sampled as f32);
+        knowledge.drift.note_sample(count as f32 / sampled as f32);
         self.count_stranded(member, link.greeting().boot, suspects, count);
         Some(sample)
     }
@@ -280,6 +290,7 @@ pub(super) async fn patrol(space: Weak<Space>) {
             seats.into_iter().for_each(|member| space.knowledge(member).owe(IDLE_HEADERS));
         } else if tick % IDLE_TICKS == 0 {
             space.fenced.borrow_mut().retain(|_, partition| partition.strong_count() > 0);
+            space.count_holdings();
             let due: BTreeSet<_> =
                 space.fenced.borrow().keys().flat_map(|&partition| space.usual_members(partition)).collect();
             due.into_iter().for_each(|member| space.knowledge(member).owe(IDLE_HEADERS));

@@ -2,7 +2,7 @@
 //!
 //! If puts took the last free segments, every cycle would have to queue for the reserve, and cleaning would
 //! be slowest just when it is needed most. So once space is tight, a worker whose cleaning is paying off
-//! claims only as many segments for puts as that has given back.
+//! claims for puts only half of the segments that this has given back.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -18,7 +18,8 @@ use crate::format::place::Segment;
 use crate::format::reserve::Quota;
 use crate::segments::RETRY_PAUSE;
 
-const TIGHT_FREE_SHARE: f32 = 0.02;
+/// The rest of what cleaning gains stays free, so that a flood of puts does not keep space tight.
+const GAIN_PER_CREDIT: usize = 2;
 const MOST_CREDIT: usize = 128;
 /// Cleaning that has gained nothing for this long is not waited for.
 const STALE_GAIN: Duration = Duration::from_millis(300);
@@ -65,6 +66,10 @@ pub(super) struct Throttle {
 }
 
 impl Throttle {
+    pub fn wake(&self) {
+        self.gained.notify();
+    }
+
     fn shortage(&self) -> Option<Shortage> {
         self.shortage.get().filter(|shortage| shortage.last_met.elapsed() < STALE_SHORTAGE)
     }
@@ -86,12 +91,6 @@ impl Throttle {
 }
 
 impl Space {
-    /// Unlike [`Self::is_starved`], this ends as soon as the node has recovered. The bar for victims relaxes
-    /// then, so no cleaning would earn the credit that puts were waiting for.
-    pub fn is_tight(&self, member: MemberId) -> bool {
-        self.free_share(member) < TIGHT_FREE_SHARE || self.knowledge(member).was_just_exhausted()
-    }
-
     pub fn is_any_tight(&self, members: &[MemberId]) -> bool {
         members.iter().any(|&member| self.is_tight(member))
     }
@@ -113,7 +112,7 @@ impl Space {
     /// A cycle has freed this many segments more than it took, or is about to.
     pub fn note_gain(&self, segments: usize) {
         let throttle = &self.throttle;
-        throttle.credit.update(|credit| (credit + segments).min(MOST_CREDIT));
+        throttle.credit.update(|credit| (credit + segments.div_ceil(GAIN_PER_CREDIT)).min(MOST_CREDIT));
         throttle.gained_at.set(Some(now()));
         throttle.shortage.set(None);
         throttle.gained.notify();
@@ -161,7 +160,10 @@ impl Space {
     fn ration(&self, pair: &[MemberId], count: usize) -> usize {
         match self.cleaning_pays() && self.is_any_tight(pair) {
             true => count.min(self.throttle.credit.get()),
-            false => count,
+            false => {
+                self.throttle.credit.set(0);
+                count
+            }
         }
     }
 
@@ -188,6 +190,7 @@ impl Space {
         count: usize,
         deadline: Instant,
     ) -> Result<Vec<Claimed>, Error> {
+        let began = now();
         let claimed = match purpose {
             Purpose::Puts => self.claim_for_puts(claimant, count, deadline).await,
             // A whole bundle is left, for the cycle that turns deletes into free space. T10: so is room for its
@@ -197,6 +200,7 @@ impl Space {
             }
             Purpose::Settling => self.claim_all(claimant, count, deadline, |_| usize::MAX).await,
         };
+        self.segments.counters.time_awaiting_room.update(|total| total + began.elapsed());
         claimed.map_err(|error| self.explain(claimant.partition, error))
     }
 
