@@ -9,9 +9,11 @@ use crate::{AdminError, Layout, PoolName, SLOTS};
 /// Room for a member's reserve and some data beside it.
 const MIN_SEGMENTS_PER_MEMBER: u32 = 32;
 const MIN_SEGMENTS_PER_PARTITION: u64 = 8;
-const BYTES_PER_PARTITION: u64 = 10_000_000;
-/// A small pool gets smaller partitions, so that several nodes can share it.
-const LEAST_BYTES_PER_PARTITION: u64 = 4_000_000;
+/// Enough for segments of 128 KiB. A disk takes nearly as long over a smaller one.
+const BYTES_PER_PARTITION: u64 = 20_000_000;
+/// A smaller pool gets smaller partitions, so that more nodes can share it: up to so many, while each has so many bytes.
+const FOR_A_FLEET: (u64, u64) = (128, 10_000_000);
+const FOR_A_FEW_NODES: (u64, u64) = (16, 4_000_000);
 /// About five segments of each partition are part empty or in reserve, which must be a small share.
 const SEGMENTS_PER_PARTITION: u64 = 128;
 /// A lookup may read every record that has its hash, and hash tags can put the whole pool in one partition.
@@ -77,8 +79,9 @@ impl Options {
         if let Some(partitions) = self.partitions {
             return self.lay_out_with(sizes, cells, partitions);
         }
-        let least =
-            if self.segment_bytes.is_some() { 16 } else { (bytes / LEAST_BYTES_PER_PARTITION).clamp(1, 16) };
+        let up_to = |(most, bytes_each): (u64, u64)| (bytes / bytes_each).clamp(1, most);
+        let few = if self.segment_bytes.is_some() { FOR_A_FEW_NODES.0 } else { up_to(FOR_A_FEW_NODES) };
+        let least = few.max(up_to(FOR_A_FLEET));
         let mut partitions = 1 << (bytes / BYTES_PER_PARTITION).clamp(least, SLOTS.into()).ilog2();
         loop {
             match self.lay_out_with(sizes, cells, partitions) {

@@ -12,7 +12,7 @@ use crate::flags::{self, PoolArgs};
 pub struct Args {
     #[command(flatten)]
     pool: PoolArgs,
-    /// A power of two, at most 16384 [default: about one for each 10 MB of pool]
+    /// A power of two, at most 16384 [default: about one for each 20 MB of pool, or more in a small one]
     #[arg(long, value_name = "N")]
     partitions: Option<u32>,
     /// The unit of allocation and cleaning: a power of two from 4KiB to 1MiB [default: 32KiB to 128KiB, by partition size]
