@@ -10,8 +10,10 @@ use tenure_resp::Reply;
 use crate::events::Left;
 use crate::{Entry, Keyspace, Messenger, STRING};
 
-/// The work between two pauses, in bytes read or written. It takes about a millisecond at most.
+/// The work before the first pause, in bytes read or written. It takes about a millisecond at most.
 const STEP_EFFORT: usize = 256 << 10;
+/// And between later ones, which cost little.
+const LATER_STEP_EFFORT: usize = 32 << 10;
 /// Of finding, changing or replying with a member, besides its bytes.
 const MEMBER_EFFORT: usize = 64;
 /// What a command may keep about a member that it has met, besides its bytes.
@@ -74,7 +76,7 @@ impl<'a> Scope<'a> {
         if !self.pause.is_some_and(|pause| pause(self.held_bytes.get())) {
             return Err(Error::Missing);
         }
-        self.effort.set(0);
+        self.effort.set(STEP_EFFORT - LATER_STEP_EFFORT);
         Ok(())
     }
 

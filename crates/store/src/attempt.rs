@@ -102,7 +102,7 @@ impl<O: Operation> Run<O> {
             }
             self.pace().await;
             self.admit_reached(held, &mut execution.changes, timing.time);
-            execution.meter.begin_slice(self.allowed_bytes() - held.bytes);
+            execution.meter.begin_slice(self.allowed_bytes() - held.bytes, self.slice());
             let began = now();
             execution = self.execute_slice(execution, (&stored, &firsts), held, timing);
             *spent += began.elapsed();

@@ -9,14 +9,15 @@ pub(crate) mod reach;
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::future::{AbortHandle, abortable};
-use tenure_host::{hooks, spawn, timeout};
+use tenure_host::{Instant, hooks, now, spawn, timeout};
 use tenure_partition::{Key, Partition};
 
 use crate::job::Job;
 use crate::keys::Change;
-use crate::meter::{BUDGET_BYTES, CHEAP_BYTES};
+use crate::meter::{BUDGET_BYTES, CHEAP_BYTES, SLICE};
 use crate::ownership::{Ownership, Queues};
 use crate::room::Charge;
 use crate::staging::Effects;
@@ -26,6 +27,7 @@ use crate::{Access, FREE_REPLY_BYTES, Length, Operation, Refusal};
 
 /// For how many ticks a job's queue may stand still before the wait counts against its patience.
 const IDLE_TICKS: u32 = 10;
+const SHORTEST_STINT: Duration = Duration::from_micros(250);
 
 /// Kept with the job in its lines.
 pub(crate) struct Costly {
@@ -77,6 +79,7 @@ pub(crate) struct Run<O> {
     /// Only once it is lengthy. It covers at least as much as the charge.
     permit: RefCell<Option<Charge>>,
     pub is_lengthy: Cell<bool>,
+    stint_ends: Cell<Instant>,
     peak_bytes: Cell<usize>,
     progress_tick: Cell<Option<u32>>,
 }
@@ -99,6 +102,7 @@ impl<O: Operation> Ownership<O> {
             charge: None.into(),
             permit: None.into(),
             is_lengthy: false.into(),
+            stint_ends: Cell::default(),
             peak_bytes: 0.into(),
             progress_tick: None.into(),
         };
@@ -209,10 +213,18 @@ impl<O: Operation> Run<O> {
     pub async fn pace(&self) {
         let shared = &self.ownership.shared;
         let time_slice = if self.is_lengthy.get() { &shared.lengthy } else { &shared.costly };
-        if time_slice.is_over() {
+        if time_slice.is_over() || self.slice().is_zero() {
+            let stopped = now();
             self.queue(time_slice.next()).await;
+            self.stint_ends.set(now() + SHORTEST_STINT.max(stopped.elapsed() / 2));
         }
         self.note_progress();
+    }
+
+    /// How long it may execute without a pause. Another key's request takes several turns, so a lengthy job keeps those
+    /// short: it has half as long as all other work has just had.
+    pub fn slice(&self) -> Duration {
+        if self.is_lengthy.get() { SLICE.min(self.stint_ends.get() - now()) } else { SLICE }
     }
 
     pub fn note_progress(&self) {

@@ -15,7 +15,7 @@ pub(crate) const CHEAP_BYTES: usize = 256 << 10;
 pub(crate) const CHEAP_KEYS: usize = 64;
 const CHEAP_TIME: Duration = Duration::from_micros(500);
 
-const SLICE: Duration = Duration::from_millis(2);
+pub(crate) const SLICE: Duration = Duration::from_millis(2);
 /// A costly job that has executed for this long, and has not ended, gives way to the others.
 pub(crate) const LENGTHY_TIME: Duration = Duration::from_millis(10);
 
@@ -44,8 +44,8 @@ impl Meter {
         }
     }
 
-    pub fn begin_slice(&mut self, allowed_bytes: usize) {
-        *self = Meter { allowed_bytes, allowed_time: SLICE, began: None, ..*self };
+    pub fn begin_slice(&mut self, allowed_bytes: usize, allowed_time: Duration) {
+        *self = Meter { allowed_bytes, allowed_time, began: None, ..*self };
     }
 
     #[inline]
