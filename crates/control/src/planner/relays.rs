@@ -1,6 +1,6 @@
 //! Finds the slots that are too hot for one node, and names relays for them. Pure.
 //!
-//! A hot slot's owner is relieved of its other partitions. Relays come only if it is strained even so: they add a round
+//! A hot slot's owner is relieved of its other partitions. Relays come only if it is overrun even so: they add a round
 //! trip, and on a pipelined connection they put every other key behind the slot's writes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -131,7 +131,7 @@ impl HotSlots {
             let Some(hot) = self.slots.get_mut(&slot) else { continue };
             let owner = owner(slot).and_then(|cell| workers.get(&cell)).map(|worker| &worker.identity);
             let is_strained = provoked == Some(slot)
-                || reports.clone().any(|(_, it)| Some(&it.identity) == owner && it.effort.is_strained());
+                || reports.clone().any(|(_, it)| Some(&it.identity) == owner && it.effort.is_overrun());
             hot.rate = rate;
             hot.note_strain(is_strained, now);
             let Some(wanted) = hot.relays_wanted(mean, now) else { continue };
