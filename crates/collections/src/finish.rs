@@ -34,7 +34,7 @@ impl Update {
 
 impl Collection<'_> {
     /// A command on several collections finishes them all before it stores any.
-    pub fn finish(self) -> Result<Update> {
+    pub fn finish(mut self) -> Result<Update> {
         let (shape, limit) =
             (self.pages.shape().for_change(total(&self.counts), false), self.pages.max_record_bytes());
         let (mut changed_bytes, mut has_long_value) = (0, false);
@@ -46,6 +46,7 @@ impl Collection<'_> {
                     limit: limit / KEYS_IN_RECORD,
                 });
             }
+            self.pages.search(1)?;
             changed_bytes += entry.bytes();
             has_long_value |= shape.is_long(entry) || change.1.old_page.is_some();
         }
@@ -69,6 +70,8 @@ impl Collection<'_> {
         if update.head.len() > limit {
             return Err(Error::TooLarge { what: "the collection", limit });
         }
+        // Freeing a great many takes long too.
+        std::mem::take(&mut self.changes).into_iter().try_for_each(|_| self.pages.search(1))?;
         Ok(Update { only_removes: self.only_removes(), ..update })
     }
 
@@ -148,7 +151,12 @@ impl Collection<'_> {
         let shape = self.pages.shape().for_change(total(&self.counts), frees_room);
         let mut writer = Writer::new(tree, self.head.paging)?;
         let buffer = self.buffer(&mut writer, &shape)?;
-        let mut entries = Block::open(&buffer)?.all().collect::<Result<Vec<_>>>()?;
+        let buffered = Block::open(&buffer)?;
+        let mut entries = Vec::with_capacity(buffered.len());
+        for entry in buffered.all() {
+            self.pages.search(1)?;
+            entries.push(entry?);
+        }
         let mut root = tree.root()?;
         if buffer.len() > shape.head_buffer_bytes {
             match (Merger { writer: &mut writer, shape: &shape })
@@ -167,6 +175,7 @@ impl Collection<'_> {
     fn buffer(&self, writer: &mut Writer<'_>, shape: &Shape) -> Result<Vec<u8>> {
         let mut changes = Vec::with_capacity(self.changes.len());
         for (change, page) in self.changes.iter().map(|change| (entry_of(change), change.1.old_page)) {
+            self.pages.search(1)?;
             match page {
                 // The entry that names the page can stay as it is.
                 Some(page) if shape.is_long(change) => writer.replace(page, change.value.to_vec())?,

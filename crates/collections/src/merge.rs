@@ -17,6 +17,8 @@ use crate::{Error, Result, Shape};
 
 /// Of a link, as a guess for cutting a branch.
 const LINK_BYTES: usize = 16;
+/// Passing over this many counts as searching a page.
+const ENTRIES_LIKE_A_SEARCH: usize = 4;
 
 struct Child<'a> {
     /// Ignored for a branch's first child, which starts where the branch does.
@@ -156,6 +158,7 @@ impl<'a> Merger<'a, '_> {
             Ok(())
         })?;
         link.runs.iter().chain([link.page]).for_each(|page| self.writer.free(page));
+        self.writer.tree.pages.search(node.len().max(changes.len()) / ENTRIES_LIKE_A_SEARCH)?;
         if height > 0 {
             return self.deal(node, height - 1, &combine(blocks.into_iter().rev(), changes)?);
         }
