@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::Pages;
+use crate::{Excerpt, Pages};
 
 /// Every transfer starts and ends at a multiple of this.
 pub const BLOCK_BYTES: usize = 4096;
@@ -55,8 +55,34 @@ pub trait Disk: 'static {
         }
     }
 
+    /// Writes each excerpt at its offset, and syncs. Keeps none after it returns.
+    fn write_excerpts(
+        &self,
+        area: Area,
+        excerpts: Vec<(u64, Excerpt)>,
+    ) -> impl Future<Output = io::Result<()>> {
+        async move {
+            copy_and_write(self, area, excerpts).await?;
+            self.sync(area).await
+        }
+    }
+
     /// Adds zeros until the image area has `bytes`, durably. A failure leaves it as it was.
     fn lengthen_image(&self, bytes: u64) -> impl Future<Output = io::Result<()>>;
+}
+
+/// Does not sync.
+pub(crate) async fn copy_and_write(
+    disk: &(impl Disk + ?Sized),
+    area: Area,
+    excerpts: Vec<(u64, Excerpt)>,
+) -> io::Result<()> {
+    let extents: Vec<Extent> =
+        excerpts.iter().map(|(offset, bytes)| *offset..offset + bytes.len() as u64).collect();
+    let mut buffer =
+        Pages::zeroed(excerpts.iter().map(|(_, bytes)| bytes.len()).sum()).map_err(io::Error::other)?;
+    pieces(&extents).zip(excerpts).for_each(|((_, place), (_, bytes))| buffer[place].copy_from_slice(&bytes));
+    disk.write_unsynced(area, &extents, &Arc::new(buffer)).await
 }
 
 /// Each extent's offset in its area, with its place in the transfer's buffer.

@@ -21,7 +21,7 @@ use rustix::io::Errno;
 
 use self::scatter::Scatterer;
 use self::threads::Threads;
-use crate::{Area, Disk, Error, Extent, Pages, image_area_bytes, pieces};
+use crate::{Area, Disk, Error, Excerpt, Extent, Pages, image_area_bytes, pieces};
 
 const MIB: u64 = 1 << 20;
 /// The index seldom has room to list more.
@@ -29,7 +29,11 @@ const LONGEST_JOURNAL: u64 = 4096 * MIB;
 /// A first start fills so much of the journal with zeros, while `init` waits.
 const MOST_ZEROS: u64 = 512 * MIB;
 const ALLOCATION_STEP: u64 = 16 * MIB;
-const BACKGROUND_THREADS: usize = 8;
+const READING_THREADS: usize = 7;
+/// A commit waits for whatever the disk has been given, so the image is given this much at a time...
+const BURST_BYTES: usize = 256 << 10;
+/// ...unless so much has gathered that the disk must need a longer queue.
+const MOST_BURSTS: usize = 8;
 
 /// A killed predecessor holds the lock until the kernel has freed its memory.
 const LOCK_ATTEMPTS: u32 = 100;
@@ -39,7 +43,9 @@ pub struct Files {
     journal: AreaFile,
     image: AreaFile,
     commits: Threads,
-    background: Threads,
+    /// One, so that a sync which fails is heard of before any later one succeeds.
+    image_writes: Threads,
+    reads: Threads,
     /// Last, so that it is released only when the threads have ended.
     _lock: File,
 }
@@ -84,7 +90,8 @@ impl Files {
             journal: AreaFile::open(&disk.join("journal"))?,
             image: AreaFile::open(&disk.join("image"))?,
             commits: start("commits", 1)?,
-            background: start("disk", BACKGROUND_THREADS)?,
+            image_writes: start("image", 1)?,
+            reads: start("reads", READING_THREADS)?,
             _lock: lock,
         })
     }
@@ -93,6 +100,13 @@ impl Files {
         match area {
             Area::Journal => &self.journal,
             Area::Image => &self.image,
+        }
+    }
+
+    fn writer(&self, area: Area) -> &Threads {
+        match area {
+            Area::Journal => &self.commits,
+            Area::Image => &self.image_writes,
         }
     }
 
@@ -115,27 +129,39 @@ impl Disk for Files {
         let (file, pieces) = self.prepare(area, extents);
         let job =
             move |scatterer: &mut Scatterer| scatterer.read(&file, &pieces, &mut buffer).map(|()| buffer);
-        self.background.run(job).await
+        self.reads.run(job).await
     }
 
     async fn write_unsynced(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
         let ((file, pieces), buffer) = (self.prepare(area, extents), buffer.clone());
-        self.background.run(move |scatterer| scatterer.write(&file, &pieces, &buffer)).await
+        self.writer(area)
+            .run(move |scatterer| write_in_bursts(scatterer, &file, &slices(pieces, &buffer)))
+            .await
     }
 
     async fn sync(&self, area: Area) -> io::Result<()> {
         let file = self.area(area).file.clone();
-        self.background.run(move |_| file.sync_data()).await
+        self.writer(area).run(move |_| file.sync_data()).await
     }
 
     /// One job, so that a commit changes threads only twice.
     async fn write(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
         let ((file, pieces), buffer) = (self.prepare(area, extents), buffer.clone());
         let job = move |scatterer: &mut Scatterer| {
-            scatterer.write(&file, &pieces, &buffer)?;
+            write_in_bursts(scatterer, &file, &slices(pieces, &buffer))?;
             file.sync_data()
         };
-        if area == Area::Journal { &self.commits } else { &self.background }.run(job).await
+        self.writer(area).run(job).await
+    }
+
+    async fn write_excerpts(&self, area: Area, excerpts: Vec<(u64, Excerpt)>) -> io::Result<()> {
+        let file = self.area(area).file.clone();
+        let job = move |scatterer: &mut Scatterer| {
+            let pieces: Vec<_> = excerpts.iter().map(|(offset, bytes)| (*offset, &**bytes)).collect();
+            write_in_bursts(scatterer, &file, &pieces)?;
+            file.sync_data()
+        };
+        self.writer(area).run(job).await
     }
 
     async fn lengthen_image(&self, bytes: u64) -> io::Result<()> {
@@ -146,8 +172,22 @@ impl Disk for Files {
             file.set_len(bytes)?;
             file.sync_all()
         };
-        self.background.run(job).await.map(|()| self.image.length.set(bytes))
+        self.image_writes.run(job).await.map(|()| self.image.length.set(bytes))
     }
+}
+
+fn slices(pieces: Vec<(u64, Range<usize>)>, buffer: &[u8]) -> Vec<(u64, &[u8])> {
+    pieces.into_iter().map(|(offset, place)| (offset, &buffer[place])).collect()
+}
+
+fn write_in_bursts(scatterer: &mut Scatterer, file: &File, pieces: &[(u64, &[u8])]) -> io::Result<()> {
+    let total: usize = pieces.iter().map(|(_, bytes)| bytes.len()).sum();
+    let (burst_bytes, mut gathered) = (BURST_BYTES.max(total / MOST_BURSTS), 0);
+    let mut bursts = pieces.split_inclusive(|(_, bytes)| {
+        gathered = if gathered < burst_bytes { gathered } else { 0 } + bytes.len();
+        gathered >= burst_bytes
+    });
+    bursts.try_for_each(|burst| scatterer.write(file, burst))
 }
 
 fn failed(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Error {

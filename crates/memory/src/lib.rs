@@ -25,7 +25,7 @@ pub mod testing;
 
 pub use disk::{Area, BLOCK_BYTES, Disk, Extent, pieces};
 pub use error::Error;
-pub use pages::Pages;
+pub use pages::{Excerpt, Pages};
 pub use process::{Config, run, start};
 pub use serving::{IsDispensable, Options, Standing, serve};
 pub use storage::image_area_bytes;

@@ -1,6 +1,6 @@
 //! Page-aligned memory, as direct I/O needs, and the operations on zero-extended bytes.
 
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
 use std::{slice, thread};
 
@@ -23,6 +23,22 @@ impl Pages {
         Ok(Pages(Arc::new(map.into())))
     }
 
+    /// Unlike indexing, it borrows no other bytes, so those may be in excerpts.
+    #[inline]
+    pub(crate) fn part_mut(&mut self, range: Range<usize>) -> &mut [u8] {
+        assert!(range.start <= range.end && range.end <= self.0.len());
+        // SAFETY: as for `deref_mut`, and the range lies within the mapping.
+        unsafe { slice::from_raw_parts_mut(self.0.as_mut_ptr().add(range.start), range.len()) }
+    }
+
+    /// # Safety
+    ///
+    /// No byte of `range` may be borrowed mutably while the excerpt is in use.
+    pub(crate) unsafe fn excerpt(&self, range: Range<usize>) -> Excerpt {
+        assert!(range.start <= range.end && range.end <= self.0.len());
+        Excerpt { map: self.0.clone(), range }
+    }
+
     /// Has other threads take the page faults, front to back. In a virtual machine each can last milliseconds.
     pub(crate) fn populate_in_background(&self, threads: usize) {
         for first in 0..threads {
@@ -38,12 +54,27 @@ impl Pages {
     }
 }
 
+/// A part of some [`Pages`], for another thread to read.
+pub struct Excerpt {
+    map: Arc<MmapRaw>,
+    range: Range<usize>,
+}
+
+impl Deref for Excerpt {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        // SAFETY: the range lies within the mapping, which `self` keeps alive, and its maker leaves it unchanged.
+        unsafe { slice::from_raw_parts(self.map.as_ptr().add(self.range.start), self.range.len()) }
+    }
+}
+
 impl Deref for Pages {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        // SAFETY: the mapping is private, initialised and kept alive by `self`. Its only other holders are the
-        // populating threads, which neither read nor change its bytes.
+        // SAFETY: the mapping is private, initialised and kept alive by `self`. Its only other holders are
+        // excerpts and the populating threads, which do not change its bytes.
         unsafe { slice::from_raw_parts(self.0.as_ptr(), self.0.len()) }
     }
 }

@@ -17,6 +17,7 @@ mod journal;
 mod load;
 mod loans;
 mod meters;
+mod placements;
 mod placing;
 mod recovery;
 mod replay;
@@ -31,7 +32,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::rc::Rc;
 
-use futures_util::future::try_join3;
+use futures_util::future::try_join4;
 use tenure_host::{Signal, hooks};
 use tenure_verbs::Greeting;
 use tenure_verbs::wire::Status;
@@ -44,8 +45,8 @@ pub use self::journal::Mutation;
 use self::load::Loading;
 pub use self::loans::Loan;
 pub use self::meters::{COMMIT_MICROSECONDS, Meters};
-pub use self::placing::Placement;
-use self::placing::Placements;
+pub use self::placements::Placement;
+use self::placing::Placing;
 pub use self::recovery::recover;
 use self::share::Allowance;
 pub use self::share::Share;
@@ -141,7 +142,9 @@ pub struct Storage {
     block_map: RefCell<BlockMap>,
     index: RefCell<Index>,
     loading: Loading,
-    placements: Placements,
+    placing: Placing,
+    /// The chunks of the piece that write-back is gathering or writing.
+    writing_back: RefCell<Vec<usize>>,
     applying: RefCell<Batch>,
     syncing: RefCell<Batch>,
     open: RefCell<Batch>,
@@ -157,16 +160,21 @@ pub struct Storage {
     batch_begun: Signal,
     write_back_due: Signal,
     checkpointed: Signal,
-    /// Notified when a chunk has loaded or the open batch has been emptied: what had to wait may now go on.
+    /// Notified when a chunk has loaded, a placement is synced or the open batch has been emptied: what had to wait may now go on.
     pub progress: Signal,
     pub meters: Meters,
 }
 
 impl Storage {
-    /// Commits, writes back and loads, until the disk fails.
+    /// Commits, places, writes back and loads, until the disk fails.
     pub async fn run(&self, disk: &impl Disk) -> Result<Infallible, Error> {
-        let (never, ..) =
-            try_join3(self.commit_forever(disk), self.write_back_forever(disk), self.load_all(disk)).await?;
+        let (never, ..) = try_join4(
+            self.commit_forever(disk),
+            self.place_forever(disk),
+            self.write_back_forever(disk),
+            self.load_all(disk),
+        )
+        .await?;
         Ok(never)
     }
 
@@ -208,15 +216,11 @@ impl Storage {
     pub fn offer<A: Asker + 'static>(
         &self,
         mutation: &Mutation<'_>,
-        placement: Option<&Rc<Placement>>,
         expected: Option<&[u8]>,
         asker: &Rc<A>,
         share: &Share,
         tag: u32,
     ) -> bool {
-        if placement.is_some_and(|placement| placement.is_awaited()) {
-            return false;
-        }
         if self.open.borrow().is_full() || !share.has_room(self.allowance.get()) {
             hooks::probe("memory: a mutation waited for room in the batch");
             return false;
@@ -226,12 +230,14 @@ impl Storage {
             return false;
         }
         let applies =
-            expected.is_none_or(|expected| self.holds(Mutation { bytes: expected, ..mutation.clone() }));
+            expected.is_none_or(|expected| self.holds(Mutation::new(mutation.range.clone(), expected)));
         let mut open = self.open.borrow_mut();
         let is_settled = || self.syncing.borrow().is_empty() && self.applying.borrow().is_empty();
         if applies {
-            share.take(open.push(mutation, placement));
-            self.placements.spoil(&mutation.range);
+            if !self.image().make_way(mutation) {
+                return false;
+            }
+            share.take(open.push(mutation));
         } else if open.is_empty() && is_settled() || hooks::sabotaged("S1.mismatch") {
             asker.answer(tag, Status::Mismatch, self.synced_count());
             return true;
@@ -252,7 +258,7 @@ impl Storage {
             let part = expected.within(&chunk_range(chunk));
             let pending = batch::visible(
                 &part.range,
-                newest_first.iter().flat_map(|batch| batch.touching(&part.range)),
+                newest_first.iter().flat_map(|batch| batch.touching(&part.range, &image)),
             );
             // An append meets pending bytes only at its start, so that is all that has to be assembled.
             let changed_end = pending.iter().map(|mutation| mutation.range.end).max().unwrap_or(0);

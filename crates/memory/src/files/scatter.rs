@@ -47,6 +47,8 @@ const _: () = assert!(size_of::<Submission>() == 64 && size_of::<Completion>() =
 
 /// An offset in a file, and a place in a buffer.
 type Piece = (u64, Range<usize>);
+/// An offset in a file, an address in memory, and a length.
+type Span = (u64, usize, usize);
 
 /// One thread's means of reading and writing. If the kernel grants it no context, it moves one piece at a time.
 #[derive(Default)]
@@ -54,39 +56,53 @@ pub struct Scatterer {
     context: Option<Context>,
 }
 
-enum Buffer<'a> {
-    ToFill(&'a mut [u8]),
-    ToWrite(&'a [u8]),
-}
-
 impl Scatterer {
     pub fn read(&mut self, file: &File, pieces: &[Piece], buffer: &mut [u8]) -> io::Result<()> {
-        self.transfer(file, pieces, Buffer::ToFill(buffer))
-    }
-
-    /// Does not sync.
-    pub fn write(&mut self, file: &File, pieces: &[Piece], buffer: &[u8]) -> io::Result<()> {
-        self.transfer(file, pieces, Buffer::ToWrite(buffer))
-    }
-
-    fn transfer(&mut self, file: &File, pieces: &[Piece], mut buffer: Buffer<'_>) -> io::Result<()> {
-        if self.context.is_none() && pieces.len() > 2 {
-            self.context = Context::new();
-        }
+        assert!(pieces.iter().all(|(_, place)| place.start <= place.end && place.end <= buffer.len()));
         for pieces in pieces.chunks(PIECES_AT_ONCE) {
-            let moved = match &self.context {
-                Some(context) if pieces.len() > 1 => context.transfer(file, pieces, &mut buffer)?,
-                _ => [0; PIECES_AT_ONCE],
-            };
+            let address = buffer.as_mut_ptr().expose_provenance();
+            let spans = pieces.iter().map(|(offset, place)| (*offset, address + place.start, place.len()));
+            // SAFETY: they lie within `buffer`, which is borrowed exclusively.
+            let moved = unsafe { self.transfer(file, COMMAND_READ, spans) }?;
             for ((offset, place), moved) in pieces.iter().zip(moved) {
-                let (offset, rest) = (offset + moved as u64, place.start + moved..place.end);
-                match &mut buffer {
-                    Buffer::ToFill(buffer) => file.read_exact_at(&mut buffer[rest], offset)?,
-                    Buffer::ToWrite(buffer) => file.write_all_at(&buffer[rest], offset)?,
-                }
+                file.read_exact_at(&mut buffer[place.start + moved..place.end], offset + moved as u64)?;
             }
         }
         Ok(())
+    }
+
+    /// Writes each piece at its offset. Does not sync.
+    pub fn write(&mut self, file: &File, pieces: &[(u64, &[u8])]) -> io::Result<()> {
+        for pieces in pieces.chunks(PIECES_AT_ONCE) {
+            let spans = pieces
+                .iter()
+                .map(|(offset, bytes)| (*offset, bytes.as_ptr().expose_provenance(), bytes.len()));
+            // SAFETY: they are borrowed, and are only read.
+            let moved = unsafe { self.transfer(file, COMMAND_WRITE, spans) }?;
+            for ((offset, bytes), moved) in pieces.iter().zip(moved) {
+                file.write_all_at(&bytes[moved..], offset + moved as u64)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// # Safety
+    ///
+    /// As for [`Context::transfer`].
+    unsafe fn transfer(
+        &mut self,
+        file: &File,
+        command: u16,
+        spans: impl ExactSizeIterator<Item = Span>,
+    ) -> io::Result<[usize; PIECES_AT_ONCE]> {
+        if self.context.is_none() && spans.len() > 1 {
+            self.context = Context::new();
+        }
+        match &self.context {
+            // SAFETY: the caller's promise is the same.
+            Some(context) if spans.len() > 1 => unsafe { context.transfer(file, command, spans) },
+            _ => Ok([0; PIECES_AT_ONCE]),
+        }
     }
 }
 
@@ -101,30 +117,29 @@ impl Context {
     }
 
     /// Returns how much of each piece was moved. The kernel may take only some of them.
-    fn transfer(
+    ///
+    /// # Safety
+    ///
+    /// The spans' memory must be valid for the command until this returns.
+    unsafe fn transfer(
         &self,
         file: &File,
-        pieces: &[Piece],
-        buffer: &mut Buffer<'_>,
+        command: u16,
+        spans: impl Iterator<Item = Span>,
     ) -> io::Result<[usize; PIECES_AT_ONCE]> {
-        let (command, length, address) = match buffer {
-            Buffer::ToFill(buffer) => (COMMAND_READ, buffer.len(), buffer.as_mut_ptr().expose_provenance()),
-            Buffer::ToWrite(buffer) => (COMMAND_WRITE, buffer.len(), buffer.as_ptr().expose_provenance()),
-        };
-        assert!(pieces.iter().all(|(_, place)| place.start <= place.end && place.end <= length));
-        let describe = |(index, (offset, place)): (usize, &Piece)| Submission {
+        let describe = |(index, (offset, address, length)): (usize, Span)| Submission {
             index: index as u64,
             command,
             descriptor: file.as_raw_fd() as u32,
-            buffer: (address + place.start) as u64,
-            length: place.len() as u64,
-            offset: *offset,
+            buffer: address as u64,
+            length: length as u64,
+            offset,
             ..Submission::default()
         };
-        let mut submissions: Vec<_> = pieces.iter().enumerate().map(describe).collect();
+        let mut submissions: Vec<_> = spans.enumerate().map(describe).collect();
         let list: Vec<_> = submissions.iter_mut().map(ptr::from_mut).collect();
-        // SAFETY: `list` points to as many valid submissions as it says. They lie within `buffer`, which the
-        // kernel changes only if it is borrowed exclusively, and this function does not return while one is in use.
+        // SAFETY: `list` points to as many valid submissions as it says, and this function does not return while one is
+        // in use.
         let taken = unsafe { syscall(libc::SYS_io_submit, self.0, list.len() as c_long, list.as_ptr()) };
 
         let mut completions = [Completion::default(); PIECES_AT_ONCE];
@@ -163,20 +178,21 @@ impl Drop for Context {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::files::open_direct;
+    use crate::files::{open_direct, slices, write_in_bursts};
     use crate::{BLOCK_BYTES, Pages};
 
     #[test]
     fn every_piece_lands_at_its_offset_however_many_there_are() {
         let directory = tempfile::tempdir().unwrap();
         for count in [0, 1, 2, 3, PIECES_AT_ONCE, PIECES_AT_ONCE + 1, 200] {
+            let write = if count < 200 { Scatterer::write } else { write_in_bursts };
             let path = directory.path().join(count.to_string());
             let mut buffer = Pages::zeroed(200 * BLOCK_BYTES).unwrap();
             buffer.chunks_mut(BLOCK_BYTES).zip(1..=200).for_each(|(block, fill)| block.fill(fill));
             let offsets = (0..count).rev().map(|index| (2 * index * BLOCK_BYTES) as u64);
             let places = (0..count).map(|index| index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES);
             let (pieces, file) = (offsets.zip(places).collect::<Vec<_>>(), open_direct(&path, true).unwrap());
-            Scatterer::default().write(&file, &pieces, &buffer).unwrap();
+            write(&mut Scatterer::default(), &file, &slices(pieces.clone(), &buffer)).unwrap();
             let mut read = Pages::zeroed(buffer.len()).unwrap();
             Scatterer::default().read(&file, &pieces, &mut read).unwrap();
             assert!(read[..count * BLOCK_BYTES] == buffer[..count * BLOCK_BYTES], "{count} pieces");
@@ -193,9 +209,13 @@ mod tests {
     fn a_piece_that_cannot_be_moved_is_an_error() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let pieces = [(0, 0..1), (1, 1..2), (2, 2..3)];
-        assert!(Scatterer::default().write(&File::open(file.path()).unwrap(), &pieces, b"abc").is_err());
+        assert!(
+            Scatterer::default()
+                .write(&File::open(file.path()).unwrap(), &slices(pieces.into(), b"abc"))
+                .is_err()
+        );
         let beyond_any_file = [(0, 0..1), (1, 1..2), (u64::MAX - 1, 2..3)];
-        assert!(Scatterer::default().write(file.as_file(), &beyond_any_file, b"abc").is_err());
+        assert!(Scatterer::default().write(file.as_file(), &slices(beyond_any_file.into(), b"abc")).is_err());
         assert!(
             Scatterer::default()
                 .read(file.as_file(), &[(0, 0..1), (1, 1..2), (9, 2..3)], &mut [0; 3])

@@ -11,7 +11,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BytesMut};
 use futures_util::future::try_join;
 use tenure_host::{Signal, Stream, hooks};
 use tenure_verbs::ClockRegister;
@@ -53,13 +53,14 @@ struct Requests<'a> {
 
 struct Deferred {
     request: Request,
-    message: Bytes,
+    /// Without the new bytes, if those are placed.
+    message: Box<[u8]>,
     placement: Option<Rc<Placement>>,
 }
 
 impl Deferred {
     fn bytes(&self) -> usize {
-        size_of::<Deferred>() + self.message.len()
+        size_of::<Deferred>() + self.request.message_bytes()
     }
 }
 
@@ -227,10 +228,11 @@ impl Requests<'_> {
     fn mutate(&self, request: &Request, message: &[u8]) {
         let mut deferred = self.deferred.borrow_mut();
         let should_place = self.storage.should_place(request.new_bytes.get() as usize);
-        if should_place || !deferred.is_empty() || !self.offer(request, message, None) {
-            let message = Bytes::copy_from_slice(message);
-            let place = |range| self.storage.place(range, &message.slice_ref(operands(request, &message).1));
-            let placement = self.range(request).filter(|_| should_place).and_then(place);
+        let place = |range| self.storage.place(&Mutation::new(range, operands(request, message).1));
+        let placement = self.range(request).filter(|_| should_place).and_then(place);
+        if placement.is_some() || !deferred.is_empty() || !self.offer(request, message, None) {
+            let placed_bytes = if placement.is_some() { request.new_bytes.get() as usize } else { 0 };
+            let message = message[..message.len() - placed_bytes].into();
             let waiting = Deferred { request: *request, message, placement };
             self.deferred_bytes.update(|total| total + waiting.bytes());
             deferred.push_back(waiting);
@@ -239,7 +241,7 @@ impl Requests<'_> {
     }
 
     /// False if the mutation must wait.
-    fn offer(&self, request: &Request, message: &[u8], placement: Option<&Rc<Placement>>) -> bool {
+    fn offer(&self, request: &Request, message: &[u8], placement: Option<&Placement>) -> bool {
         let (expected, new) = operands(request, message);
         let mutation = self.range(request).map(|range| Mutation::new(range, new));
         let Some(mutation) = mutation.filter(|mutation| self.storage.can_journal(mutation)) else {
@@ -247,7 +249,9 @@ impl Requests<'_> {
             return true;
         };
         let expected = (request.verb() == Some(Verb::Cas)).then_some(expected);
-        self.storage.offer(&mutation, placement, expected, self.replies, &self.share, request.tag.get())
+        let offer =
+            |mutation| self.storage.offer(&mutation, expected, self.replies, &self.share, request.tag.get());
+        placement.map_or(Some(mutation), Placement::mutation).is_some_and(offer)
     }
 
     async fn retry_forever(&self) -> io::Result<Infallible> {
@@ -268,7 +272,7 @@ impl Requests<'_> {
 
     fn retry_mutations(&self) {
         let mut deferred = self.deferred.borrow_mut();
-        let offer = |next: &mut Deferred| self.offer(&next.request, &next.message, next.placement.as_ref());
+        let offer = |next: &mut Deferred| self.offer(&next.request, &next.message, next.placement.as_deref());
         while let Some(accepted) = deferred.pop_front_if(offer) {
             self.deferred_bytes.update(|total| total - accepted.bytes());
         }

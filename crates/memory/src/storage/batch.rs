@@ -11,7 +11,7 @@ use tenure_verbs::wire::Status;
 use zerocopy::IntoBytes;
 
 use super::journal::{HEADER_BYTES, Header, MUTATION_HEADER_BYTES, Mutation};
-use super::{Asker, CHUNK_BYTES, Placement, chunks, overlap};
+use super::{Asker, CHUNK_BYTES, Image, chunks, overlap};
 use crate::{BLOCK_BYTES, Error, Pages};
 
 // These bound how far a CAS searches, and the size of the index that it searches.
@@ -37,8 +37,6 @@ pub struct Batch {
     full_at: usize,
     touches: Vec<Touch>,
     newest_touch: FxHashMap<usize, u32>,
-    /// By where their mutations are encoded.
-    placements: FxHashMap<usize, Rc<Placement>>,
     waiting: Vec<(Rc<dyn Asker>, u32, Status)>,
 }
 
@@ -52,7 +50,6 @@ impl Batch {
             full_at,
             touches: Vec::new(),
             newest_touch: FxHashMap::default(),
-            placements: FxHashMap::default(),
             waiting: Vec::new(),
         })
     }
@@ -74,14 +71,8 @@ impl Batch {
     }
 
     /// Returns how many bytes that added.
-    pub fn push(&mut self, mutation: &Mutation<'_>, placement: Option<&Rc<Placement>>) -> usize {
-        let (encoded_at, mut mutation) = (self.filled, mutation.clone());
-        if let Some(placement) = placement
-            && let Some(head) = placement.shorten(&mutation)
-        {
-            self.placements.insert(encoded_at, placement.clone());
-            mutation = head;
-        }
+    pub fn push(&mut self, mutation: &Mutation<'_>) -> usize {
+        let encoded_at = self.filled;
         mutation.encode(&mut self.buffer_mut()[encoded_at..]);
         self.filled += mutation.encoded_bytes();
         for chunk in chunks(&mutation.range) {
@@ -95,10 +86,8 @@ impl Batch {
         mutation.encoded_bytes()
     }
 
-    fn decode(&self, encoded_at: usize) -> Option<(Mutation<'_>, Option<&Placement>)> {
-        let mutation = Mutation::decode(&self.buffer[encoded_at..self.filled])?;
-        let placement = mutation.is_placed.then(|| &*self.placements[&encoded_at]);
-        Some((mutation, placement))
+    fn decode(&self, encoded_at: usize) -> Option<Mutation<'_>> {
+        Mutation::decode(&self.buffer[encoded_at..self.filled])
     }
 
     pub fn answer_later(&mut self, asker: Rc<dyn Asker>, tag: u32, status: Status) {
@@ -106,27 +95,26 @@ impl Batch {
     }
 
     /// The mutations that overlap `range`, which lies in one chunk, newest first. A placed one comes in two parts.
-    pub fn touching(&self, range: &Range<usize>) -> impl Iterator<Item = Mutation<'_>> {
+    pub fn touching<'a>(
+        &'a self,
+        range: &Range<usize>,
+        image: &'a Image,
+    ) -> impl Iterator<Item = Mutation<'a>> {
         let touch = |index: u32| &self.touches[index as usize];
         let newest = self.newest_touch.get(&(range.start / CHUNK_BYTES)).copied().map(touch);
         successors(newest, move |later| later.earlier.map(touch))
             .filter(|touch| overlap(&touch.range, range))
             .filter_map(|touch| self.decode(touch.encoded_at as usize))
-            .flat_map(|(mutation, placement)| {
-                once(mutation.unplaced()).chain(placement.map(Placement::mutation))
+            .flat_map(|mutation| {
+                once(mutation.unplaced()).chain(mutation.is_placed.then(|| image.held(mutation.placed())))
             })
             .filter(|part| overlap(&part.range, range))
     }
 
     /// Oldest first, leaving out those that take up the first `skipped_bytes`.
-    pub fn mutations_from(
-        &self,
-        skipped_bytes: usize,
-    ) -> impl Iterator<Item = (Mutation<'_>, Option<&Placement>)> {
+    pub fn mutations_from(&self, skipped_bytes: usize) -> impl Iterator<Item = Mutation<'_>> {
         let mut next = HEADER_BYTES + skipped_bytes;
-        std::iter::from_fn(move || {
-            self.decode(next).inspect(|(mutation, _)| next += mutation.encoded_bytes())
-        })
+        std::iter::from_fn(move || self.decode(next).inspect(|mutation| next += mutation.encoded_bytes()))
     }
 
     /// Finishes the journal bytes. Returns them, and how many there are.
@@ -146,7 +134,6 @@ impl Batch {
     pub fn clear(&mut self) {
         self.filled = HEADER_BYTES;
         self.touches.clear();
-        self.placements.clear();
         self.newest_touch.clear();
     }
 

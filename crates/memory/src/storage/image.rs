@@ -8,15 +8,17 @@ use std::rc::Rc;
 
 use super::backlog::Backlog;
 use super::loans::{Loan, Loans};
+use super::placements::{Placement, Placements, State};
 use super::{BLOCKS_PER_CHUNK, BlockSet, CHUNK_BYTES, Mutation, bit, blocks, chunk_range};
 use crate::pages::{HUGE_PAGE_BYTES, is_zero};
-use crate::{BLOCK_BYTES, Error, Pages};
+use crate::{BLOCK_BYTES, Error, Excerpt, Pages};
 
 const CACHE_LINE_BYTES: usize = 64;
 /// What changing a block's bits costs, as bytes copied.
 pub(super) const BLANKING_WORK_BYTES: usize = 64;
 
 pub struct Image {
+    /// Changed only by [`Pages::part_mut`], since the disk may have excerpts.
     pages: Pages,
     /// For each huge page, whether the kernel has been made to provide it.
     touched: Vec<bool>,
@@ -24,6 +26,9 @@ pub struct Image {
     blank: Vec<BlockSet>,
     pub(super) backlog: Backlog,
     loans: Loans,
+    placements: Placements,
+    /// Where a read that meets a placement is put together.
+    assembled: Vec<u8>,
 }
 
 impl Image {
@@ -34,6 +39,8 @@ impl Image {
             blank: vec![BlockSet::MAX; chunk_count],
             backlog: Backlog::new(chunk_count),
             loans: Loans::default(),
+            placements: Placements::default(),
+            assembled: Vec::new(),
         })
     }
 
@@ -45,20 +52,70 @@ impl Image {
     pub fn read(&mut self, range: &Range<usize>) -> &[u8] {
         for (block, part) in parts(range) {
             // Memory that has never been written is left alone, so that reading it takes up none.
-            if self.is_blank(block) && !is_zero(&self.pages[part.clone()]) {
-                self.pages[part].fill(0);
+            if !self.is_blank(block) || is_zero(&self.pages[part.clone()]) {
+                continue;
+            } else if self.placements.holds_any(&part) {
+                return self.assemble(range);
             }
+            self.pages.part_mut(part).fill(0);
         }
         &self.pages[range.clone()]
     }
 
+    #[cold]
+    fn assemble(&mut self, range: &Range<usize>) -> &[u8] {
+        let mut assembled = vec![0; range.len()];
+        self.copy_out(range.start, &mut assembled);
+        self.assembled = assembled;
+        &self.assembled
+    }
+
     /// What [`Self::read`] has just returned for `range`, to be looked at later. `None` if it must be copied now.
     pub fn lend(&mut self, range: Range<usize>) -> Option<Rc<Loan>> {
-        self.loans.lend(range)
+        if self.placements.holds_any(&range) { None } else { self.loans.lend(range) }
     }
 
     pub fn lent<'a>(&'a self, loan: &'a Loan) -> &'a [u8] {
         loan.bytes(&self.pages)
+    }
+
+    /// Copies the mutation to the memory of its blocks, which are blank and stay so.
+    pub(super) fn hold(&mut self, mutation: &Mutation<'_>) -> Option<Rc<Placement>> {
+        let blocks = Placement::blocks_of(&mutation.range);
+        let (head, bytes) = mutation.bytes.split_at(blocks.start - mutation.range.start);
+        let placement = self.placements.add(mutation.range.clone(), head)?;
+        self.loans.recall(&blocks, &self.pages);
+        let (front, rest) = self.pages.part_mut(blocks).split_at_mut(bytes.len());
+        front.copy_from_slice(bytes);
+        rest.fill(0);
+        Some(placement)
+    }
+
+    /// The placement must be kept, and stay in its state, for as long as the result is.
+    pub(super) fn excerpt(&self, placement: &Placement) -> Excerpt {
+        assert_eq!(placement.state.get(), State::Writing);
+        // SAFETY: no mutation that was accepted touches its blocks, none is while it is written, and reads leave them alone.
+        unsafe { self.pages.excerpt(placement.blocks()) }
+    }
+
+    /// See [`Placements::make_way`].
+    pub(super) fn make_way(&mut self, mutation: &Mutation<'_>) -> bool {
+        self.placements.make_way(mutation, &self.pages)
+    }
+
+    /// What a placement that is named puts in its blocks, but for any later mutations that have been applied.
+    pub(super) fn held(&self, blocks: Range<usize>) -> Mutation<'_> {
+        Mutation::new(blocks.clone(), &self.pages[blocks])
+    }
+
+    /// Applies a placement. The image file has its blocks already.
+    pub(super) fn reveal(&mut self, blocks: &Range<usize>) {
+        self.placements.release(blocks);
+        for (block, _) in parts(blocks) {
+            self.blank[block / BLOCKS_PER_CHUNK] &= !bit(block);
+            self.touched[block * BLOCK_BYTES / HUGE_PAGE_BYTES] = true;
+            self.backlog.forget(block);
+        }
     }
 
     pub(super) fn copy_out(&self, start: usize, output: &mut [u8]) {
@@ -105,8 +162,8 @@ impl Image {
         };
         for (block, part) in parts(&stored) {
             if self.is_blank(block) {
-                self.pages[block * BLOCK_BYTES..part.start].fill(0);
-                self.pages[part.end..(block + 1) * BLOCK_BYTES].fill(0);
+                self.pages.part_mut(block * BLOCK_BYTES..part.start).fill(0);
+                self.pages.part_mut(part.end..(block + 1) * BLOCK_BYTES).fill(0);
                 self.blank[block / BLOCKS_PER_CHUNK] &= !bit(block);
                 // The first write to a huge page makes the kernel clear all of it.
                 let was_touched = std::mem::replace(&mut self.touched[part.start / HUGE_PAGE_BYTES], true);
@@ -114,7 +171,7 @@ impl Image {
             }
             self.backlog.note(block, position, replaces(block));
         }
-        self.pages[stored.clone()].copy_from_slice(mutation.bytes);
+        self.pages.part_mut(stored.clone()).copy_from_slice(mutation.bytes);
         for (block, part) in parts(&(stored.end..mutation.range.end)) {
             work_bytes += BLANKING_WORK_BYTES;
             if self.is_blank(block) && !self.backlog.is_dirty(block) {
@@ -122,7 +179,7 @@ impl Image {
             } else if part.len() == BLOCK_BYTES {
                 self.blank[block / BLOCKS_PER_CHUNK] |= bit(block);
             } else if !self.is_blank(block) {
-                self.pages[part].fill(0);
+                self.pages.part_mut(part).fill(0);
             }
             self.backlog.note(block, position, replaces(block));
         }
@@ -134,7 +191,7 @@ impl Image {
     pub(super) fn install(&mut self, chunk: usize, file: &[u8], stored: BlockSet, wanted: BlockSet) {
         self.touched[chunk * CHUNK_BYTES / HUGE_PAGE_BYTES] |= wanted != 0;
         self.blank[chunk] = !stored;
-        let pages = &mut self.pages[chunk_range(chunk)];
+        let pages = self.pages.part_mut(chunk_range(chunk));
         blocks(wanted).for_each(|(_, place)| pages[place.clone()].copy_from_slice(&file[place]));
     }
 

@@ -24,7 +24,7 @@ use super::journal::{HEADER_BYTES, Header, Ring};
 use super::load::Loading;
 use super::replay::Replay;
 use super::superblock::{self, Boundary, INDEXED_VERSION, Superblock};
-use super::{CHUNK_BYTES, Image, Meters, Mutation, Placements, Storage, image_area_bytes, index_extent};
+use super::{CHUNK_BYTES, Image, Meters, Mutation, Placing, Storage, image_area_bytes, index_extent};
 use crate::pages::is_zero;
 use crate::{Area, BLOCK_BYTES, Disk, Error, Extent, Pages};
 
@@ -97,7 +97,8 @@ pub async fn recover<D: Disk>(disk: &D, size: u64) -> Result<Storage, Error> {
         superblock: RefCell::new(superblock),
         image: RefCell::new(image),
         loading: Loading::new(chunk_count, &block_map, replay),
-        placements: Placements::default(),
+        placing: Placing::default(),
+        writing_back: RefCell::default(),
         block_map: RefCell::new(block_map),
         applying: RefCell::new(Batch::new(tail_bytes)?),
         syncing: RefCell::new(Batch::new(tail_bytes)?),

@@ -150,7 +150,7 @@ impl Model {
         self: &Rc<Model>,
         storage: &Storage,
         mutation: Mutation<'_>,
-        placement: Option<&Rc<Placement>>,
+        placement: Option<&Placement>,
         expected: Option<&[u8]>,
         applies: bool,
         tag: u32,
@@ -158,7 +158,11 @@ impl Model {
         let (accepted, share) = (self.mutations.borrow().len() as u64, self.share.borrow().clone());
         let status = if applies { Status::Done } else { Status::Mismatch };
         self.unanswered.borrow_mut().insert(tag, (status, accepted + u64::from(applies)));
-        storage.progress.until(|| storage.offer(&mutation, placement, expected, self, &share, tag)).await;
+        let offer = |mutation| storage.offer(&mutation, expected, self, &share, tag);
+        storage
+            .progress
+            .until(|| placement.map_or(Some(mutation.clone()), Placement::mutation).is_some_and(offer))
+            .await;
         if applies {
             let mut bytes = mutation.bytes.to_vec();
             bytes.resize(mutation.range.len(), 0);

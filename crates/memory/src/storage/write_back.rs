@@ -33,8 +33,8 @@ impl Storage {
                 self.write_crowded(disk, &mut buffer).await?;
                 self.checkpoint(disk).await?;
             }
-            if self.placements.has_work() {
-                self.write_placements(disk, &mut buffer).await?;
+            if self.must_raise_version() {
+                self.raise_version(disk).await?;
             }
             let (due, overdue) = (self.due_before(), self.overdue_before());
             let ripe = self.ripe_before().max(due);
@@ -61,7 +61,7 @@ impl Storage {
     }
 
     fn is_write_back_urgent(&self) -> bool {
-        self.placements.has_work()
+        self.must_raise_version()
             || self.is_checkpoint_due()
             || self.oldest_before(self.due_before()).is_some()
     }
@@ -130,7 +130,8 @@ impl Storage {
         while work_bytes + CHUNK_BYTES <= piece.buffer.len()
             && let Some(chunk) = next(work_bytes)
         {
-            let gathered = self.gather(chunk, &mut piece);
+            let (filled, gathered) = (piece.filled, self.gather(chunk, &mut piece));
+            self.writing_back.borrow_mut().extend((piece.filled > filled).then_some(chunk));
             work_bytes += gathered;
             work.add(gathered).await;
         }
@@ -139,6 +140,7 @@ impl Storage {
         if !extents.is_empty() {
             disk.write_unsynced(Area::Image, &extents, buffer).await.map_err(Error::Disk)?;
         }
+        self.writing_back.borrow_mut().clear();
         Ok(work_bytes)
     }
 

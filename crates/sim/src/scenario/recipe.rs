@@ -304,7 +304,7 @@ impl Recipe {
     /// The recipe that soonest shows what breaking this rule does.
     pub fn exposing(rule: &str) -> Recipe {
         match rule {
-            "S1" | "S1.mismatch" | "D1" | "D1.blank" => Recipe::PowerLoss,
+            "S1" | "S1.mismatch" | "D1" | "D1.blank" | "D2" => Recipe::PowerLoss,
             "S9.bound" => Recipe::Drill(Drill::CutFrees),
             "S10" => Recipe::FullPool,
             "S10.index" => Recipe::Drill(Drill::LargeIndex),

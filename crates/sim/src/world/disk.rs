@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::ops::Range;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +37,7 @@ pub struct Drive {
     pub platters: RefCell<Platters>,
     unsynced: RefCell<Vec<Unsynced>>,
     writes: Cell<u64>,
+    in_flight: RefCell<Vec<(Area, Weak<[Extent]>)>>,
     pub stalled_until: Cell<Duration>,
     /// Added to each operation, for as long as it is set.
     pub lag: Cell<Duration>,
@@ -58,6 +59,7 @@ impl Drive {
             platters: RefCell::new(platters),
             unsynced: RefCell::default(),
             writes: Cell::new(0),
+            in_flight: RefCell::default(),
             stalled_until: Cell::default(),
             lag: Cell::default(),
             fails_next_write: Cell::new(false),
@@ -102,6 +104,20 @@ impl Drive {
         }
     }
 
+    /// A real disk could leave any mixture of two writes that overlap. One is in flight until the result is dropped.
+    fn begin_write(&self, area: Area, extents: &[Extent]) -> Rc<[Extent]> {
+        let (mut in_flight, write) = (self.in_flight.borrow_mut(), Rc::from(extents));
+        in_flight.retain(|(_, other)| other.strong_count() > 0);
+        let meets = |other: &Extent| extents.iter().any(|it| it.start < other.end && other.start < it.end);
+        let mut others =
+            in_flight.iter().filter(|other| other.0 == area).filter_map(|other| other.1.upgrade());
+        if others.any(|other| other.iter().any(meets)) {
+            self.world.fail("a memory node had two writes of one block in flight");
+        }
+        in_flight.push((area, Rc::downgrade(&write)));
+        write
+    }
+
     async fn take_time(&self) {
         sleep(self.latency.mul_f64(self.world.dice.between(10..=100) as f64 / 100.0)).await;
         let began = self.world.now();
@@ -131,6 +147,7 @@ impl Disk for Mounted {
 
     async fn write_unsynced(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
         let drive = &self.0;
+        let _in_flight = drive.begin_write(area, extents);
         drive.take_time().await;
         if !drive.world.is_running_thread_alive() {
             return std::future::pending().await;

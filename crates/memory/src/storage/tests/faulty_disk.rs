@@ -29,6 +29,9 @@ pub struct FaultyDisk {
     /// Oldest first.
     unsynced: RefCell<Vec<Unsynced>>,
     writes: Cell<u64>,
+    calls: RefCell<Vec<(Area, Extent, Weak<()>)>>,
+    /// Writes to this offset of the image wait.
+    pub stalled_at: Cell<Option<u64>>,
     /// How many more operations succeed.
     pub lifetime: Cell<usize>,
     random: RefCell<ChaCha8Rng>,
@@ -48,6 +51,8 @@ impl FaultyDisk {
             visible: RefCell::new(areas),
             unsynced: RefCell::default(),
             writes: Cell::new(0),
+            calls: RefCell::default(),
+            stalled_at: Cell::new(None),
             lifetime: Cell::new(usize::MAX),
             random: RefCell::new(ChaCha8Rng::seed_from_u64(seed)),
         }
@@ -89,6 +94,16 @@ impl FaultyDisk {
         }
     }
 
+    pub fn in_flight(&self, area: Area) -> Vec<Extent> {
+        self.calls.borrow_mut().retain(|(.., call)| call.strong_count() > 0);
+        self.calls.borrow().iter().filter(|call| call.0 == area).map(|call| call.1.clone()).collect()
+    }
+
+    fn check_overlap(&self, area: Area, extents: &[Extent]) {
+        let meets = |other: &Extent| extents.iter().any(|it| it.start < other.end && other.start < it.end);
+        assert!(!self.in_flight(area).iter().any(meets), "no call overlaps a write");
+    }
+
     async fn operate(&self) -> io::Result<()> {
         let turns = self.random.borrow_mut().random_range(1..4);
         for _ in 0..turns {
@@ -107,6 +122,7 @@ impl Disk for FaultyDisk {
     }
 
     async fn read(&self, area: Area, extents: &[Extent], mut buffer: Pages) -> io::Result<Pages> {
+        self.check_overlap(area, extents);
         self.operate().await?;
         for (offset, place) in pieces(extents) {
             buffer[place.clone()]
@@ -117,6 +133,15 @@ impl Disk for FaultyDisk {
 
     async fn write_unsynced(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
         let (write, call) = (self.writes.replace(self.writes.get() + 1), Rc::new(()));
+        self.check_overlap(area, extents);
+        self.calls.borrow_mut().extend(extents.iter().map(|it| (area, it.clone(), Rc::downgrade(&call))));
+        if area == Area::Image {
+            // Some outlast several commits.
+            let mut turns = 0..[0, 0, 3, 30][self.random.borrow_mut().random_range(..4usize)];
+            while turns.next().is_some() || extents.iter().any(|it| Some(it.start) == self.stalled_at.get()) {
+                tenure_host::next_turn().await;
+            }
+        }
         for (offset, place) in pieces(extents) {
             let (offset, new) = (offset as usize, buffer[place].to_vec());
             assert!((offset | new.len()).is_multiple_of(crate::BLOCK_BYTES));

@@ -2,8 +2,6 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-
 use super::long_journal::{live_and_crash, superblock};
 use super::*;
 
@@ -18,15 +16,15 @@ fn segment(number: usize) -> Range<usize> {
 /// A mutation that has arrived on a connection of its own, and has not been offered yet.
 struct Arrival {
     range: Range<usize>,
-    bytes: Bytes,
+    bytes: Vec<u8>,
     placement: Option<Rc<Placement>>,
 }
 
 fn arrive(storage: &Storage, random: &mut ChaCha8Rng, number: usize) -> Arrival {
     let margins = [0; 2].map(|_| random.random_range(..2usize) * random.random_range(..5000usize));
     let range = segment(number).start + margins[0]..segment(number).end - margins[1];
-    let bytes = Bytes::from(vec![random.random_range(1..=255); range.len() - random.random_range(..9usize)]);
-    Arrival { placement: storage.place(range.clone(), &bytes), range, bytes }
+    let bytes = vec![random.random_range(1..=255); range.len() - random.random_range(..9usize)];
+    Arrival { placement: storage.place(&Mutation::new(range.clone(), &bytes)), range, bytes }
 }
 
 impl Model {
@@ -36,7 +34,7 @@ impl Model {
         let applies = !compares || is_zero(&self.contents(&arrival.range, accepted));
         let tag = self.unanswered.borrow().keys().last().map_or(0, |last| last + 1).max(1 << 30);
         let mutation = Mutation::new(arrival.range, &arrival.bytes);
-        self.submit(storage, mutation, arrival.placement.as_ref(), compares.then_some(&[]), applies, tag)
+        self.submit(storage, mutation, arrival.placement.as_deref(), compares.then_some(&[]), applies, tag)
             .await;
     }
 
@@ -100,9 +98,8 @@ fn a_placed_mutation_reaches_the_disk_once_and_only_that_raises_the_version() {
             model.settle().await;
             assert_eq!(superblock(&disk).await.unwrap().version, 2);
             for number in 0..SEGMENTS {
-                let (range, bytes) =
-                    (segment(number), vec![random.random_range(1..=255); SEGMENT_BYTES].into());
-                let placement = storage.place(range.clone(), &bytes);
+                let (range, bytes) = (segment(number), vec![random.random_range(1..=255); SEGMENT_BYTES]);
+                let placement = storage.place(&Mutation::new(range.clone(), &bytes));
                 model.admit(storage, Arrival { range, bytes, placement }, true).await;
             }
             model.settle().await;
@@ -132,12 +129,60 @@ fn a_placement_that_is_spoiled_before_its_turn_is_not_written() {
             assert!(arrival.placement.is_some());
             model.write(storage, segment(0), &[7; SEGMENT_BYTES]).await;
             model.settle().await;
-            storage.progress.until(|| !storage.placements.has_work()).await;
+            model.admit(storage, arrive(storage, &mut random, 1), true).await;
             model.admit(storage, arrival, true).await;
             model.settle().await;
         };
         boot(&disk, work).await.unwrap();
         let file = &disk.visible.borrow()[Area::Image as usize][chunk_offset(0) as usize..];
         assert!(is_zero(&file[segment(0)]) || file[segment(0)] == [7; SEGMENT_BYTES]);
+    });
+}
+
+/// D2: else what the blocks held before they were zeroed would land over the placement.
+#[test]
+fn blocks_that_write_back_has_in_flight_are_not_placed_but_others_are() {
+    run(async {
+        let (disk, model, mut random) = (new_disk(0), Rc::<Model>::default(), ChaCha8Rng::seed_from_u64(0));
+        let work = async |storage: &Storage| {
+            model.admit(storage, arrive(storage, &mut random, 7), true).await;
+            disk.stalled_at.set(Some(chunk_offset(0) + segment(0).start as u64));
+            model.write(storage, segment(0), &[7; 9000]).await;
+            while disk.in_flight(Area::Image).iter().all(|extent| Some(extent.start) != disk.stalled_at.get())
+            {
+                tenure_host::next_turn().await;
+            }
+            model.write(storage, segment(0), &[]).await;
+            model.settle().await;
+            let arrivals = [0, 8].map(|number| arrive(storage, &mut random, number));
+            assert_eq!(arrivals.each_ref().map(|arrival| arrival.placement.is_some()), [false, true]);
+            for arrival in arrivals {
+                model.admit(storage, arrival, true).await;
+            }
+            model.settle().await;
+        };
+        boot(&disk, work).await.unwrap();
+        disk.stalled_at.take();
+        disk.lose_power();
+        model.check_all(&disk).await.unwrap();
+    });
+}
+
+#[test]
+fn a_placement_shows_in_no_read_before_its_turn_even_one_that_is_not_yet_sent() {
+    run(async {
+        let (disk, model, mut random) = (new_disk(0), Rc::<Model>::default(), ChaCha8Rng::seed_from_u64(0));
+        let work = async |storage: &Storage| {
+            let earlier = storage.image().lend(segment(0));
+            let arrival = arrive(storage, &mut random, 0);
+            assert!(earlier.is_some() && arrival.placement.is_some());
+            model.check(storage, segment(0)).await;
+            let later = storage.image().lend(segment(0));
+            model.admit(storage, arrival, true).await;
+            model.settle().await;
+            assert!(earlier.iter().chain(&later).all(|loan| is_zero(storage.image().lent(loan))));
+            model.check(storage, segment(0)).await;
+        };
+        boot(&disk, work).await.unwrap();
     });
 }
