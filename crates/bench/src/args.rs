@@ -27,7 +27,9 @@ pub enum Workload {
 }
 
 #[derive(clap::Subcommand)]
-pub enum Merge {
+pub enum Task {
+    /// Time messages, streams, queues or a standby from writer to reader, and fail if they are late or lost
+    Delivery(crate::delivery::DeliveryArgs),
     /// Make one timeline and verdict from the files that runs with --part wrote
     Merge {
         #[arg(required = true, value_name = "PART_FILE")]
@@ -45,7 +47,7 @@ pub enum Merge {
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
     #[command(subcommand)]
-    pub(crate) merge: Option<Merge>,
+    pub(crate) task: Option<Task>,
     #[arg(value_enum, default_value = "steady")]
     pub(crate) workload: Workload,
     /// Where the timeline, the chart and the nodes' logs go
@@ -288,7 +290,7 @@ fn scaled(text: &str, units: &[(char, f64)]) -> Option<f64> {
     Some(digits.parse::<f64>().ok()? * scale)
 }
 
-fn count(text: &str) -> Result<u64, String> {
+pub fn count(text: &str) -> Result<u64, String> {
     let count = scaled(text, &[('k', 1e3), ('M', 1e6)]).filter(|count| (0.0..=1e10).contains(count));
     count.map(|count| count.round() as u64).ok_or("expected a count such as 500, 200k or 2.5M".to_owned())
 }

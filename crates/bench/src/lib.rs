@@ -9,6 +9,7 @@
 mod args;
 mod check;
 mod client;
+mod delivery;
 mod history;
 mod load;
 mod plan;
@@ -25,10 +26,9 @@ pub use args::Args;
 /// Fails the process if an answer was wrong, a key could not be read back, or a node crashed.
 /// A cluster is started from the present executable, which must be `tenure`.
 pub fn run(args: Args) -> Result<ExitCode> {
-    let (measurement, out) = match args.merge {
-        Some(args::Merge::Merge { parts, clock_skew, out }) => {
-            (Some(report::merge(&parts, clock_skew)?), out)
-        }
+    let (measurement, out) = match args.task {
+        Some(args::Task::Delivery(args)) => return delivery::run(&args),
+        Some(args::Task::Merge { parts, clock_skew, out }) => (Some(report::merge(&parts, clock_skew)?), out),
         None => (run::measure(plan::Plan::new(&args)?, &args)?, args.out),
     };
     let sound = measurement.map_or(Ok(true), |measurement| report::publish(&measurement, &out))?;

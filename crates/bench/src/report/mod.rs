@@ -13,6 +13,7 @@ use std::io::{Write, stdout};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+pub use latencies::Latencies;
 pub use parts::merge;
 use serde::{Deserialize, Serialize};
 pub use summary::describe;
