@@ -61,6 +61,11 @@ class Cluster:
     def has_slots(self, node: int) -> bool:
         return any(owner[1] == self.port + node for _, _, owner, *_ in json.loads(self.slot_map()))
 
+    def can_lose_memory_node(self) -> bool:
+        pool = (self.directory / "pool").read_text().strip()
+        done = subprocess.run([self.tenure, "status", "--json", "--pool", pool], capture_output=True, check=False)
+        return done.returncode == 0 and json.loads(done.stdout)["safe_to_stop_a_memory_node"]
+
     def start_forwarder(self, stack: ExitStack) -> str:
         """Returns the any-key address of a node that lasts as long as `stack`."""
         own, any_key = (f"127.0.0.1:{self.port + node}" for node in (FORWARDER, ANY_KEY))

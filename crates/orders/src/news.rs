@@ -43,11 +43,16 @@ pub struct Topic {
 }
 
 impl Topic {
+    pub fn first_wildcard(&self) -> Option<usize> {
+        self.name.iter().position(|byte| b"*?[\\".contains(byte))
+    }
+
     pub fn may_get_events(&self) -> bool {
         const START: &[u8] = b"__key";
-        let first_wild = self.name.iter().position(|byte| b"*?[\\".contains(byte));
         match self.kind {
-            Kind::Pattern if first_wild.is_some_and(|at| START.starts_with(&self.name[..at])) => true,
+            Kind::Pattern if self.first_wildcard().is_some_and(|at| START.starts_with(&self.name[..at])) => {
+                true
+            }
             Kind::Pattern | Kind::Channel => self.name.starts_with(START),
             Kind::Shard | Kind::Key => false,
         }

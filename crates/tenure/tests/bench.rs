@@ -43,6 +43,17 @@ fn correct_run(flags: &str) -> Value {
 }
 
 #[test]
+fn every_kind_of_item_is_delivered_and_a_missed_limit_fails_the_run() {
+    let directory = tempfile::tempdir().unwrap();
+    for (kind, limit) in [("publish", "1m"), ("stream", "1m"), ("export", "1m"), ("queue", "1us")] {
+        let flags = "--rate 500 --seconds 1 --lanes 4 --compute 1 --gateways 1";
+        let output = bench(directory.path(), &format!("delivery {kind} --limit {limit} {flags}"));
+        let outcome = (output.status.success(), printed(&output).contains("500 a second arrived"));
+        assert_eq!(outcome, (limit == "1m", true), "{}", printed(&output));
+    }
+}
+
+#[test]
 fn steady_traffic_of_every_kind_is_answered_rightly() {
     let mix = "--keys 20k --deletes 2% --expiring 20% --absent 5% --mget 3";
     let timeline = correct_run(&format!("steady --duration 3s --rate 2k --pooled --compute 2 {mix}"));

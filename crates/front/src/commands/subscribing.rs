@@ -150,7 +150,7 @@ pub fn check_room(front: &Front, topic: &Topic) -> Result<(), Bytes> {
         format!("the name is larger than the limit of {MOST_NAME_BYTES} bytes")
     } else if news::is_everywhere(topic) && front.subscriptions.everywhere.get() == MOST_PATTERNS {
         format!("this node's clients have reached the limit of {MOST_PATTERNS} different patterns")
-    } else if news::partitions_of(front, topic).iter().any(is_full) {
+    } else if news::partitions_of(front.layout, topic).iter().any(is_full) {
         format!(
             "this node's clients have reached the limit of {} MiB of channels and awaited keys in one partition",
             MOST_TOPIC_BYTES >> 20
@@ -227,12 +227,11 @@ pub async fn report(front: &Rc<Front>, connection: &Connection, call: &Call) -> 
     let (name, arguments) = subcommand(call.request());
     let (kind, name) =
         name.strip_prefix(b"shard").map_or((Kind::Channel, &name[..]), |name| (Kind::Shard, name));
+    let slots = (0..front.layout.partitions).map(|partition| (front.layout.slots_of(partition).start, None));
     match (name, &arguments[..]) {
         (b"channels", [] | [_]) => {
             let pattern = arguments.first().map(|text| Pattern::new(text));
             let pattern = pattern.transpose().map_err(|error| front.encode_error(error))?;
-            let slots =
-                (0..front.layout.partitions).map(|partition| (front.layout.slots_of(partition).start, None));
             let mut counts = census(front, connection, kind, slots).await?;
             counts.retain(|name, _| pattern.as_ref().is_none_or(|pattern| pattern.matches(name)));
             Ok(encode(front, connection, |reply| {
@@ -253,7 +252,7 @@ pub async fn report(front: &Rc<Front>, connection: &Connection, call: &Call) -> 
             }))
         }
         (b"numpat", []) if kind == Kind::Channel => {
-            let counts = census(front, connection, Kind::Pattern, [(0, None)].into_iter()).await?;
+            let counts = census(front, connection, Kind::Pattern, slots).await?;
             Ok(encode(front, connection, |reply| reply.count(counts.len())))
         }
         (b"numpat", _) if kind == Kind::Channel => {

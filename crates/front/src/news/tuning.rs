@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::select;
 use tenure_host::{hooks, now, sleep, sleep_until, spawn, timeout};
 use tenure_orders::news::{Kind, Listening, Topic};
-use tenure_orders::{PartitionId, Work};
+use tenure_orders::{Layout, PartitionId, Work};
 use tenure_resp::{Value, key_slot};
 
 use super::events::{ask_for_events, wanted_events};
@@ -30,13 +30,19 @@ pub fn is_everywhere(topic: &Topic) -> bool {
 }
 
 /// A message comes from its channel's partition, and an event from its key's.
-pub fn partitions_of(front: &Front, topic: &Topic) -> Vec<PartitionId> {
-    if is_everywhere(topic) {
-        return (0..front.layout.partitions).collect();
+pub fn partitions_of(layout: Layout, topic: &Topic) -> Vec<PartitionId> {
+    // A pattern with no wildcard, such as Celery's, has one channel. So most failures need not disconnect its subscribers.
+    let kind = if topic.kind == Kind::Pattern && topic.first_wildcard().is_none() {
+        Kind::Channel
+    } else {
+        topic.kind
+    };
+    if is_everywhere(&Topic { kind, name: topic.name.clone() }) {
+        return (0..layout.partitions).collect();
     }
-    let key = tenure_commands::key_of_events(&topic.name).filter(|_| topic.kind == Kind::Channel);
+    let key = tenure_commands::key_of_events(&topic.name).filter(|_| kind == Kind::Channel);
     let slots = [key_slot(&topic.name)].into_iter().chain(key.map(|key| key_slot(&key)));
-    slots.map(|slot| front.layout.partition_of(slot)).collect()
+    slots.map(|slot| layout.partition_of(slot)).collect()
 }
 
 /// What some feeds have yet to confirm.
@@ -65,7 +71,7 @@ impl Confirmations {
 
 /// From now on, this many clients want the topic.
 pub fn set_topic(front: &Rc<Front>, topic: &Topic, clients: u32, confirmations: &mut Confirmations) {
-    for partition in partitions_of(front, topic) {
+    for partition in partitions_of(front.layout, topic) {
         let open = || {
             let feed = Rc::new(Feed { partition, ..Feed::default() });
             spawn(keep_tuned(front.clone(), feed.clone()));
@@ -166,5 +172,24 @@ pub(super) async fn look_after_feeds(front: Rc<Front>) {
                 set_topic(&front, &Topic { kind: Kind::Key, name }, 0, &mut Confirmations::default());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pattern_with_no_wildcard_needs_only_its_channels_partitions() {
+        let layout = Layout { pool_id: 1, partitions: 64, copies: 2 };
+        let of = |kind, name: &'static str| partitions_of(layout, &Topic { kind, name: name.into() });
+        for (name, count) in [("/1.celery.pidbox", 1), ("__keyspace@0__:trip", 2), ("__keyevent@0__:set", 64)]
+        {
+            assert_eq!(
+                (of(Kind::Pattern, name), of(Kind::Pattern, name).len()),
+                (of(Kind::Channel, name), count)
+            );
+        }
+        assert!(["a*", "a?", "[a]", "\\a"].into_iter().all(|name| of(Kind::Pattern, name).len() == 64));
     }
 }
