@@ -12,7 +12,8 @@ use std::rc::Rc;
 
 use tenure_host::{hooks, prefetch};
 
-const SHEET_BYTES: usize = 28 << 10;
+/// The largest size of which the allocator keeps many at hand.
+const SHEET_BYTES: usize = 14 << 10;
 const MOST_SHEETS: usize = (12 << 20) / SHEET_BYTES;
 /// Stores to cold memory hold up all the work that follows them.
 const PREFETCH_DISTANCE: usize = 1 << 10;
@@ -85,11 +86,10 @@ impl Roll {
         body: &[u8],
         end: &[u8; END],
     ) -> Strip {
-        let (sheet, used) = &mut *self.open.borrow_mut();
+        let (mut open, mut own) = (self.open.borrow_mut(), None);
         let (head_length, room) = (head_length.min(head.len()), head.len() + body.len() + END);
-        if *used + room > sheet.bytes.len() {
-            (*sheet, *used) = (self.new_sheet(room), 0);
-        }
+        let has_room = open.1 + room <= open.0.bytes.len() || self.renew(&mut open, room);
+        let (sheet, used) = if has_room { &mut *open } else { own.insert((Sheet::new(room, None), 0)) };
         // SAFETY: no strip has any of the sheet from `used` on.
         let rest: &mut [MaybeUninit<u8>] = unsafe {
             std::slice::from_raw_parts_mut(sheet.bytes.cast().add(*used).as_ptr(), sheet.bytes.len() - *used)
@@ -103,15 +103,16 @@ impl Roll {
         Strip { sheet: sheet.clone(), start: (*used - length) as u32, length: length as u32 }
     }
 
+    /// False if that reply is to have a sheet of its own.
     #[cold]
-    fn new_sheet(&self, room: usize) -> Rc<Sheet> {
+    fn renew(&self, open: &mut (Rc<Sheet>, usize), room: usize) -> bool {
         assert!(u32::try_from(room).is_ok(), "a reply on a roll is short");
         let is_pinned = Rc::strong_count(&self.count) > MOST_SHEETS || hooks::provoke("owner: find no sheet");
-        if is_pinned || room > SHEET_BYTES / 4 {
-            Sheet::new(room, None)
-        } else {
-            Sheet::new(SHEET_BYTES, Some(self.count.clone()))
+        let renews = !is_pinned && room <= SHEET_BYTES / 3;
+        if renews {
+            *open = (Sheet::new(SHEET_BYTES, Some(self.count.clone())), 0);
         }
+        renews
     }
 }
 
@@ -125,7 +126,7 @@ mod tests {
 
     #[test]
     fn strips_of_every_size_outlive_their_roll_unchanged() {
-        let (roll, length) = (Roll::default(), |fill: u8| [0, 1, 1000, 7000, 40_000][usize::from(fill) % 5]);
+        let (roll, length) = (Roll::default(), |fill: u8| [0, 1, 1000, 4000, 40_000][usize::from(fill) % 5]);
         let strips = Vec::from_iter((0..200).map(|fill| cut(&roll, fill, length(fill))));
         drop(roll);
         for (fill, mut strip) in (0..).zip(strips) {

@@ -33,7 +33,7 @@ pub(crate) struct Batch<O> {
     /// Every (session, key) among the jobs, hashed. A collision only makes a job wait needlessly.
     involved: FxHashSet<u64>,
     /// Has a bit for each key of the writes and the jobs, which spares most reads a look at the tables.
-    filter: [u64; 16],
+    pub filter: Filter,
 }
 
 impl<O> Default for Batch<O> {
@@ -49,7 +49,7 @@ impl<O> Default for Batch<O> {
             charges: Vec::new(),
             expired: FxHashSet::default(),
             involved: FxHashSet::default(),
-            filter: [0; _],
+            filter: Filter::default(),
         }
     }
 }
@@ -59,21 +59,29 @@ fn is_of(write: &Write, hash: KeyHash, key: &[u8]) -> bool {
     write.hash.full == hash.full && write.key[..] == *key
 }
 
-#[inline]
-fn word_and_bit(hash: KeyHash) -> (usize, u64) {
-    (hash.full as usize / 64 % 16, 1 << (hash.full % 64))
+#[derive(Default)]
+pub(crate) struct Filter([u64; 16]);
+
+impl Filter {
+    #[inline]
+    pub fn may_have(&self, hash: KeyHash) -> bool {
+        self.0[hash.full as usize / 64 % self.0.len()] >> (hash.full % 64) & 1 != 0
+    }
+
+    #[inline]
+    pub fn add(&mut self, hash: KeyHash) {
+        self.0[hash.full as usize / 64 % self.0.len()] |= 1 << (hash.full % 64);
+    }
+
+    pub fn add_all(&mut self, other: &Filter) {
+        self.0.iter_mut().zip(other.0).for_each(|(word, more)| *word |= more);
+    }
 }
 
 impl<O: Operation> Batch<O> {
     #[inline]
     pub fn may_concern(&self, hash: KeyHash) -> bool {
-        let (word, bit) = word_and_bit(hash);
-        self.filter[word] & bit != 0
-    }
-
-    fn note(&mut self, hash: KeyHash) {
-        let (word, bit) = word_and_bit(hash);
-        self.filter[word] |= bit;
+        self.filter.may_have(hash)
     }
 
     #[inline]
@@ -92,7 +100,7 @@ impl<O: Operation> Batch<O> {
     }
 
     pub fn write(&mut self, hash: KeyHash, key: &[u8], value: Option<Value>) {
-        self.note(hash);
+        self.filter.add(hash);
         let writes = Rc::get_mut(&mut self.writes).expect("a batch in flight takes no more writes");
         let length = |value: &Option<Value>| value.as_ref().map_or(0, |value| value.bytes.len());
         self.bytes += length(&value);
@@ -118,7 +126,7 @@ impl<O: Operation> Batch<O> {
 
     pub fn attach(&mut self, job: Job<O>) {
         self.involved.extend(job.hashes.iter().map(|hash| job.session ^ hash.full));
-        job.hashes.iter().for_each(|&hash| self.note(hash));
+        job.hashes.iter().for_each(|&hash| self.filter.add(hash));
         self.jobs.push(job);
     }
 
@@ -135,7 +143,7 @@ impl<O: Operation> Batch<O> {
     pub fn drain_into(&mut self, jobs: &mut impl Extend<Job<O>>) {
         self.forget_writes();
         self.involved.clear();
-        self.filter = [0; _];
+        self.filter = Filter::default();
         jobs.extend(self.jobs.drain(..));
     }
 

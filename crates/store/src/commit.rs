@@ -138,6 +138,7 @@ impl<O: Operation> Ownership<O> {
         count(&self.pool_work, WORK_OF_A_WRITE * batch.writes.len());
         let (sent_jobs, sheets) = (batch.jobs.len(), batch.writes.len() - other_writes);
         queues.flying.batches.push_back(Flying { batch, sent_jobs, sheets, has_puts, has_followed: false });
+        queues.flying.renew_filter();
         queues.unconfirmed.note_launch();
         true
     }
@@ -166,6 +167,7 @@ impl<O: Operation> Ownership<O> {
             queues.take_sent(1, &mut vouched);
             queues.obstacle = None;
             let Flying { mut batch, sheets, .. } = queues.flying.batches.pop_front().expect("it was saved");
+            queues.flying.renew_filter();
             queues.unconfirmed.note_ends(1);
             queues.receipts.ledger().into_iter().for_each(|ledger| ledger.commit(sheets));
             batch.drain_into(&mut latecomers);

@@ -131,7 +131,7 @@ impl<O: Operation> Ownership<O> {
             charge.shrink_to(executed.own_bytes + 2 * queues.staged.bytes.saturating_sub(before));
             match dependency {
                 Dependency::None => {}
-                Dependency::Flying => queues.flying.newest().charges.push(charge),
+                Dependency::Flying => queues.flying.keep(charge),
                 Dependency::Staged => queues.staged.charges.push(charge),
             }
         }

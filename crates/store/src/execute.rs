@@ -15,7 +15,7 @@ use crate::ownership::{Finished, Ownership, Queues};
 use crate::pages::{PageWork, Shelf};
 use crate::staging::{Effects, has_put};
 use crate::stats::count;
-use crate::view::{Cached, Dependency, LONG_VALUE_BYTES, Missing, Seen, View};
+use crate::view::{Cached, Dependency, LONG_VALUE_BYTES, Missing, Seen, State, View};
 use crate::{Access, Length, Operation};
 
 /// Why a job was not executed on the spot.
@@ -83,11 +83,9 @@ impl<O: Operation> Ownership<O> {
             && let Some(hash) = job.only_hash()
             && queues.is_settled_for(job, hash)
         {
-            match cached.seen {
-                Seen::Uncached => return Err(Delay::Loads(Missing::from_buf_and_len([0; _], 1))),
-                Seen::Committed(entry)
-                    if entry.is_none_or(|it| it.deadline_ms.is_none()) && self.echo(job, entry) =>
-                {
+            match cached.committed(queues, self.number, hash, || job.work.key(0)) {
+                State::Missing => return Err(Delay::Loads(Missing::from_buf_and_len([0; _], 1))),
+                State::Known(entry, _) if self.is_surely_alive(job, entry)? && self.echo(job, entry) => {
                     return Ok(Dependency::None);
                 }
                 _ => {}
@@ -99,7 +97,22 @@ impl<O: Operation> Ownership<O> {
             _ => self.execute_several(queues, job, cached),
         };
         self.note_page_hits(cache);
-        outcome.inspect_err(|_| job.work.forget_reply())
+        if outcome.is_err() {
+            job.work.forget_reply();
+        }
+        outcome
+    }
+
+    #[inline(always)]
+    fn is_surely_alive(&self, job: &Job<O>, entry: Option<Entry<'_>>) -> Result<bool, Delay> {
+        let Some(Entry { deadline_ms: Some(deadline_ms), value, .. }) = entry else { return Ok(true) };
+        if self.shared.clock.is_confirmed(job.arrived) {
+            Ok(self.shared.clock.was_far_off(deadline_ms))
+        } else if value.len() < LONG_VALUE_BYTES {
+            Err(Delay::Time)
+        } else {
+            Ok(false)
+        }
     }
 
     #[inline(always)]
@@ -244,7 +257,7 @@ impl<O: Operation> Ownership<O> {
         }
         match self.issue_receipt(queues, &job, dependency) {
             Dependency::None => self.await_confirmation(partition, queues, job, finished),
-            Dependency::Flying => queues.flying.newest().attach(job),
+            Dependency::Flying => queues.flying.attach(job),
             Dependency::Staged => {
                 queues.staged.attach(job);
                 self.start_committing(partition);

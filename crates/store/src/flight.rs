@@ -11,9 +11,10 @@ use tenure_host::hooks;
 use tenure_partition::{KeyHash, Write};
 
 use crate::Operation;
-use crate::batch::Batch;
+use crate::batch::{Batch, Filter};
 use crate::job::Job;
 use crate::ownership::{Finished, Queues};
+use crate::room::Charge;
 
 pub(crate) struct Flying<O> {
     pub batch: Batch<O>,
@@ -30,26 +31,34 @@ pub(crate) struct Flying<O> {
 pub(crate) struct Flight<O> {
     /// The oldest first.
     pub batches: VecDeque<Flying<O>>,
+    /// Covers theirs, so that most reads look at none of them.
+    filter: Filter,
     /// An empty one, whose memory the next can use.
     pub spare: Batch<O>,
 }
 
 impl<O> Default for Flight<O> {
     fn default() -> Self {
-        Flight { batches: VecDeque::new(), spare: Batch::default() }
+        Flight { batches: VecDeque::new(), filter: Filter::default(), spare: Batch::default() }
     }
 }
 
 impl<O: Operation> Flight<O> {
-    #[inline]
+    /// For when a batch has come or gone. One that goes may also leave its keys until the next.
+    pub fn renew_filter(&mut self) {
+        self.filter = Filter::default();
+        self.batches.iter().for_each(|flying| self.filter.add_all(&flying.batch.filter));
+    }
+
+    #[inline(always)]
     pub fn may_concern(&self, hash: KeyHash) -> bool {
-        !self.batches.is_empty() && self.batches.iter().any(|flying| flying.batch.may_concern(hash))
+        self.filter.may_have(hash) && self.batches.iter().any(|flying| flying.batch.may_concern(hash))
     }
 
     /// The key's newest write.
     #[inline]
     pub fn find(&self, hash: KeyHash, key: &[u8]) -> Option<&Write> {
-        if self.batches.is_empty() {
+        if !self.filter.may_have(hash) {
             return None;
         }
         self.batches.iter().rev().find_map(|flying| flying.batch.find(hash, key))
@@ -57,11 +66,21 @@ impl<O: Operation> Flight<O> {
 
     #[inline]
     pub fn involves(&self, session: u64, hash: KeyHash) -> bool {
-        !self.batches.is_empty() && self.batches.iter().any(|flying| flying.batch.involves(session, hash))
+        self.filter.may_have(hash) && self.batches.iter().any(|flying| flying.batch.involves(session, hash))
     }
 
-    /// What depends on any of them waits for this one. So a latecomer was executed before the next batch left.
-    pub fn newest(&mut self) -> &mut Batch<O> {
+    /// What depends on any of them waits for the newest. So a latecomer was executed before the next batch left.
+    pub fn attach(&mut self, job: Job<O>) {
+        job.hashes.iter().for_each(|&hash| self.filter.add(hash));
+        self.newest().attach(job);
+    }
+
+    /// Keeps it for as long as a job that is attached now.
+    pub fn keep(&mut self, charge: Charge) {
+        self.newest().charges.push(charge);
+    }
+
+    fn newest(&mut self) -> &mut Batch<O> {
         &mut self.batches.back_mut().expect("nothing depends on a batch that has ended").batch
     }
 

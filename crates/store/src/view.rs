@@ -29,7 +29,7 @@ pub(crate) enum Dependency {
 /// The numbers of keys whose values must be loaded first.
 pub(crate) type Missing = SmallVec<[u32; 2]>;
 
-enum State<'a> {
+pub(crate) enum State<'a> {
     /// With the batch that wrote it, if that is not committed yet.
     Known(Option<Entry<'a>>, Dependency),
     /// The committed value of a key that has a pending write.
@@ -43,6 +43,23 @@ enum State<'a> {
 pub(crate) struct Cached<'a> {
     pub values: &'a Values,
     pub seen: Seen<'a>,
+}
+
+impl<'a> Cached<'a> {
+    #[inline(always)]
+    pub fn committed<'key, O: Operation>(
+        self,
+        queues: &'a Queues<O>,
+        owner: u32,
+        hash: KeyHash,
+        key: impl FnOnce() -> &'key [u8],
+    ) -> State<'a> {
+        match self.seen {
+            Seen::Committed(entry) => State::Known(entry, Dependency::None),
+            Seen::Uncached => State::Missing,
+            Seen::Nothing => committed(queues, self.values, owner, hash, key()),
+        }
+    }
 }
 
 /// What has just been learnt of a job's only key, which has no line.
@@ -144,11 +161,7 @@ impl<'a, O: Operation> View<'a, '_, O> {
     #[inline(always)]
     fn state(&self, hash: KeyHash, key: &[u8], may_precede: bool) -> State<'a> {
         let queues = self.queues;
-        let committed = match self.cached.seen {
-            Seen::Committed(entry) => State::Known(entry, Dependency::None),
-            Seen::Uncached => State::Missing,
-            Seen::Nothing => committed(queues, self.cached.values, self.ownership.number, hash, key),
-        };
+        let committed = self.cached.committed(queues, self.ownership.number, hash, || key);
         let Some((write, batch)) = queues.pending(hash, key) else { return committed };
         let pending = write.value.as_ref().map(entry_of);
         match committed {

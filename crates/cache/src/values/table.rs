@@ -13,6 +13,7 @@ use crate::prefetch;
 pub(super) const TAG_BITS: u32 = u64::BITS - Location::BITS;
 const SHARD_ENTRIES: usize = 4096;
 const MOST_SPARE_SLOTS: usize = 16;
+const NEAR_SLOTS: usize = 6;
 const EMPTY: u64 = u64::MAX;
 
 /// What an entry is filed under. Different keys can have the same name.
@@ -87,8 +88,12 @@ impl Shard {
     /// Where the slots with this tag begin, or would.
     #[inline]
     fn start(&self, tag: u32) -> usize {
-        let mut index = home(tag, self.homes);
-        while self.slots[index] < u64::from(tag) << Location::BITS {
+        let (mut index, least) = (home(tag, self.homes), u64::from(tag) << Location::BITS);
+        // Those that are lower come first. To count them needs no branch, which could not be foreseen.
+        if let Some(near) = self.slots[index..].first_chunk::<NEAR_SLOTS>() {
+            index += near.iter().filter(|&&slot| slot < least).count();
+        }
+        while self.slots[index] < least {
             index += 1;
         }
         index
@@ -205,7 +210,10 @@ impl Tables {
 
     #[inline]
     pub fn prefetch(&self, name: Name) {
-        self.shard(name).inspect(|shard| prefetch(&shard.slots[home(name.tag, shard.homes)]));
+        let near = self
+            .shard(name)
+            .and_then(|shard| shard.slots[home(name.tag, shard.homes)..].first_chunk::<NEAR_SLOTS>());
+        near.inspect(|&near| prefetch(near));
     }
 
     #[inline(always)]

@@ -12,7 +12,7 @@ use super::resident::Resident;
 use crate::Error;
 use crate::error::if_readable;
 use crate::format::manifest::{Manifest, PageRef};
-use crate::format::page::{Entry, Page};
+use crate::format::page::{Entry, PAGE_ENTRIES, Page};
 use crate::format::place::{Location, Pointer, Segment, StoredLocation, UNIT};
 use crate::format::record::{HEADER_BYTES, Kind, Record};
 use crate::format::root::Root;
@@ -234,7 +234,7 @@ impl Checkpoint {
 
     /// The entries of these pages, in order.
     pub async fn entries(&self, segments: &Segments, pages: Range<usize>) -> Result<Vec<Entry>, Error> {
-        let mut entries = Vec::new();
+        let mut entries = Vec::with_capacity(pages.len() * (PAGE_ENTRIES + 1));
         for first in pages.clone().step_by(PAGES_AT_ONCE) {
             let run = first..pages.end.min(first + PAGES_AT_ONCE);
             let bytes = self.page_run(segments, run.clone()).await?;

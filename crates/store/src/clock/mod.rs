@@ -80,6 +80,8 @@ pub struct Clock {
     /// One reading serves all the requests that arrived before it was asked for.
     wanted: Cell<Moment>,
     confirmed: Cell<Moment>,
+    /// The latest that the time can have been when that reading came.
+    confirmed_ms: Cell<u64>,
     want_rose: Signal,
     confirmation_came: Signal,
     /// This machine's clock has stood still at some time after this.
@@ -99,6 +101,7 @@ impl Clock {
             recent: Cell::default(),
             wanted: Cell::default(),
             confirmed: Cell::default(),
+            confirmed_ms: Cell::new(u64::MAX),
             want_rose: Signal::default(),
             confirmation_came: Signal::default(),
             stood_still_after: Cell::default(),
@@ -168,6 +171,13 @@ impl Clock {
         self.confirmed.get() >= moment || hooks::sabotaged("S11.paused")
     }
 
+    /// For a read whose arrival is confirmed: whether the deadline was far off at a moment since then. It reads no clock.
+    #[inline]
+    pub(crate) fn was_far_off(&self, deadline_ms: u64) -> bool {
+        const FAR_MS: u64 = 5000;
+        deadline_ms.saturating_sub(FAR_MS) > self.confirmed_ms.get()
+    }
+
     /// Sees to it that a reading for [`Clock::is_confirmed`] is on its way.
     pub(crate) fn ask(&self, moment: Moment) {
         if moment > self.wanted.get() {
@@ -220,6 +230,7 @@ impl Clock {
             let moment = self.pool.moment();
             if self.has_kept_pace().await || self.poll(STRAGGLER_PATIENCE).await {
                 self.confirmed.set(moment);
+                self.confirmed_ms.set(self.time().latest_ms);
                 self.confirmation_came.notify();
             } else {
                 sleep(RETRY).await;
