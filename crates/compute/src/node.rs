@@ -112,8 +112,10 @@ impl Neighbour for OwnFront {
     }
 
     #[inline]
-    fn note_request(&self, order: &Order) {
-        self.get().note_request(order);
+    fn note_request(&self, slot: u16, key: Option<&[u8]>, is_read: bool) {
+        let heat = &self.get().heat;
+        heat.note_visit();
+        key.inspect(|key| heat.count(slot, key, is_read));
     }
 
     async fn relay(&self, order: &Order) -> Answer {

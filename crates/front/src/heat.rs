@@ -14,6 +14,8 @@ const TRACKED_KEYS: usize = 32;
 const SHOWN_KEY_BYTES: usize = 128;
 /// Below this many requests a second, reads of a key seldom wait together, so sharing would not pay.
 const SHARING_RATE: u32 = 2000;
+/// Pipelined reads share only with their own connection's, so their key must also have one request in this many.
+const DOMINANCE: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Use {
@@ -74,8 +76,8 @@ pub struct Heat {
     pub barred_parts: Cell<u128>,
     until_sample: Cell<u32>,
     tally: RefCell<Tally>,
-    /// The slots of the keys that were above [`SHARING_RATE`] in the last window.
-    hot_slots: RefCell<Vec<u16>>,
+    /// The slots of the keys that were above [`SHARING_RATE`] in the last window, and whether each had [`DOMINANCE`].
+    hot_slots: RefCell<Vec<(u16, bool)>>,
 }
 
 impl Heat {
@@ -104,7 +106,16 @@ impl Heat {
 
     #[inline]
     pub fn is_hot(&self, slot: u16) -> bool {
-        self.hot_slots.borrow().contains(&slot)
+        self.hot_slots.borrow().iter().any(|&(hot, _)| hot == slot)
+    }
+
+    #[inline]
+    pub fn is_dominant(&self, slot: u16) -> bool {
+        self.hot_slots
+            .borrow()
+            .iter()
+            .take_while(|(_, is_dominant)| *is_dominant)
+            .any(|&(hot, _)| hot == slot)
     }
 
     pub fn take_slot_requests(&self) -> Vec<(u16, u32)> {
@@ -153,10 +164,13 @@ impl Heat {
         });
         let mut slots: Vec<_> = tally.slots.drain().map(|(slot, samples)| (slot, rate(samples))).collect();
         slots.sort_unstable_by_key(|&(slot, rate)| (Reverse(rate), slot));
+        let all: u32 = slots.iter().map(|(_, rate)| rate).sum();
         slots.truncate(TRACKED_KEYS);
         tally.last_window = Hottest { keys: keys.collect(), slots };
         let hot_keys = tally.last_window.keys.iter().filter(|key| key.reads >= SHARING_RATE);
-        *self.hot_slots.borrow_mut() = hot_keys.map(|key| key.slot).collect();
+        let mut hot_slots = Vec::from_iter(hot_keys.map(|key| (key.slot, key.reads >= all / DOMINANCE)));
+        hot_slots.sort_by_key(|&(_, is_dominant)| !is_dominant);
+        self.hot_slots.replace(hot_slots);
     }
 }
 

@@ -1,4 +1,4 @@
-//! S28: the brief form of a `GET` that a front gives to the owner of its own node.
+//! S28: the brief form of a `GET`.
 //!
 //! Most requests are these, so they have no request, call or order: a key is all that a store needs. A brief read
 //! stands in the same queues as any order. If it meets anything but a short string or an absent key, it is **spelt out**

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use bytes::BytesMut;
-use tenure_host::{Stream, next_turn, timeout};
+use bytes::{Buf, BytesMut};
+use tenure_host::{Stream, next_turn, timeout, turn};
 
 use crate::Failure;
-use crate::wire::{self, Head};
+use crate::wire::{self, Head, Malformed};
 
 /// Either end gives the other up after waiting this long for it.
 pub const SILENCE_PATIENCE: Duration = Duration::from_secs(4);
@@ -23,6 +23,8 @@ pub const SHORT_REPLY_BYTES: usize = 256 << 10;
 const READ_BYTES: usize = 64 << 10;
 /// A node may have thousands of quiet channels, so a buffer starts at this size, and grows with the reads.
 const FIRST_READ_BYTES: usize = 4 << 10;
+/// As much as clients' requests bring in a turn. A store's batches are only as full as its turns are long.
+const READ_BYTES_PER_TURN: usize = 512 << 10;
 const WRITTEN_BYTES_PER_TURN: usize = 2 << 20;
 
 /// What a reply takes of the window.
@@ -76,13 +78,14 @@ pub struct Reader<'a, F> {
     /// Called whenever bytes come.
     note_bytes: F,
     input: BytesMut,
-    since_yield: usize,
+    /// The last turn in which it read, and how much.
+    read_in: (u64, usize),
     read_bytes: usize,
 }
 
 impl<F: Fn()> Reader<'_, F> {
     pub fn new(stream: &Stream, note_bytes: F) -> Reader<'_, F> {
-        Reader { stream, note_bytes, input: BytesMut::new(), since_yield: 0, read_bytes: FIRST_READ_BYTES }
+        Reader { stream, note_bytes, input: BytesMut::new(), read_in: (0, 0), read_bytes: FIRST_READ_BYTES }
     }
 
     /// Waits until the next message has begun to arrive, so that room can be made for it.
@@ -100,7 +103,7 @@ impl<F: Fn()> Reader<'_, F> {
     #[inline]
     pub async fn body(&mut self) -> Result<BytesMut, Failure> {
         loop {
-            match wire::take_body(&mut self.input)? {
+            match self.body_at_hand()? {
                 Some(body) => return Ok(body),
                 None => self.read().await?,
             }
@@ -108,20 +111,38 @@ impl<F: Fn()> Reader<'_, F> {
     }
 
     /// What has come of messages that have not been taken.
-    pub fn buffered_bytes(&self) -> usize {
-        self.input.len()
+    #[inline]
+    pub fn at_hand(&self) -> &[u8] {
+        &self.input
+    }
+
+    /// For whole messages that are at hand.
+    #[inline]
+    pub fn skip(&mut self, bytes: usize) {
+        self.input.advance(bytes);
+    }
+
+    /// As [`Self::skip`], but it keeps them.
+    #[inline]
+    pub fn take(&mut self, bytes: usize) -> BytesMut {
+        self.input.split_to(bytes)
+    }
+
+    /// As [`Self::body`], if the message is whole.
+    #[inline]
+    pub fn body_at_hand(&mut self) -> Result<Option<BytesMut>, Malformed> {
+        wire::take_body(&mut self.input)
     }
 
     async fn read(&mut self) -> Result<(), Failure> {
-        if self.since_yield >= READ_BYTES {
-            self.since_yield = 0;
+        if self.read_in.0 == turn() && self.read_in.1 >= READ_BYTES_PER_TURN {
             next_turn().await;
         }
         if self.input.capacity() - self.input.len() < wire::ROOM_TO_READ_BYTES.min(self.read_bytes / 2) {
             self.input.reserve(self.read_bytes);
         }
         let count = self.stream.read(&mut self.input).await?;
-        self.since_yield += count;
+        self.read_in = (turn(), count + if self.read_in.0 == turn() { self.read_in.1 } else { 0 });
         self.read_bytes = self.read_bytes.max(READ_BYTES.min(4 * count));
         (self.note_bytes)();
         Ok(())

@@ -6,10 +6,11 @@
 
 use std::cell::RefCell;
 use std::mem::MaybeUninit;
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::ptr::NonNull;
 use std::rc::Rc;
 
+use bytes::BytesMut;
 use tenure_host::{hooks, prefetch};
 
 /// The largest size of which the allocator keeps many at hand.
@@ -22,18 +23,26 @@ struct Sheet {
     /// From a box. Strips read its start while the roll writes what follows.
     bytes: NonNull<[MaybeUninit<u8>]>,
     _count: Option<Rc<()>>,
+    /// If so, the bytes are this buffer's instead.
+    received: Option<BytesMut>,
 }
 
 impl Sheet {
     fn new(length: usize, count: Option<Rc<()>>) -> Rc<Sheet> {
-        Rc::new(Sheet { bytes: Box::leak(Box::new_uninit_slice(length)).into(), _count: count })
+        Rc::new(Sheet {
+            bytes: Box::leak(Box::new_uninit_slice(length)).into(),
+            _count: count,
+            received: None,
+        })
     }
 }
 
 impl Drop for Sheet {
     fn drop(&mut self) {
-        // SAFETY: it came from a box, and whatever refers to it holds the sheet.
-        drop(unsafe { Box::from_raw(self.bytes.as_ptr()) });
+        if self.received.is_none() {
+            // SAFETY: it came from a box, and whatever refers to it holds the sheet.
+            drop(unsafe { Box::from_raw(self.bytes.as_ptr()) });
+        }
     }
 }
 
@@ -44,7 +53,21 @@ pub struct Strip {
     length: u32,
 }
 
+impl From<BytesMut> for Strip {
+    fn from(received: BytesMut) -> Strip {
+        let bytes = NonNull::slice_from_raw_parts(NonNull::from(&received[..]).cast(), received.len());
+        let length = received.len().try_into().expect("a strip is short");
+        Strip { sheet: Rc::new(Sheet { bytes, _count: None, received: Some(received) }), start: 0, length }
+    }
+}
+
 impl Strip {
+    #[inline]
+    pub fn part(&self, range: Range<usize>) -> Strip {
+        let (start, length) = (self.start + range.start as u32, self[range].len() as u32);
+        Strip { sheet: self.sheet.clone(), start, length }
+    }
+
     pub fn advance(&mut self, count: usize) {
         assert!(count <= self.len(), "a strip stays within what was written");
         (self.start, self.length) = (self.start + count as u32, self.length - count as u32);
@@ -56,7 +79,7 @@ impl Deref for Strip {
 
     #[inline]
     fn deref(&self) -> &[u8] {
-        // SAFETY: `Roll::cut` wrote this part of the sheet, and writes no part twice.
+        // SAFETY: this part of the sheet has been written, and no part is written twice.
         unsafe {
             let start = self.sheet.bytes.cast::<u8>().add(self.start as usize);
             std::slice::from_raw_parts(start.as_ptr(), self.length as usize)

@@ -6,6 +6,7 @@
 //! sending   sender u64 | number u64 | first sent u64 | repeat? u8
 //! permit    arrivals u64 | seen at u64 | young until u64
 //! work      CALL, VERSIONS: a RESP request
+//!           GET:            the key
 //!           QUESTION:       known? u8 | version u128 | a RESP request
 //!           TRANSACTION:    watches u32 | (version u128 | piece)* | step*
 //!           step:           0 | piece with a reply, or 1 | piece with a RESP request, or 2 for TIME, or EVAL | as below
@@ -22,18 +23,24 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, BytesMut, TryGetError};
 use tenure_commands::{Access, Call, ServerCommand};
 use tenure_host::Instant;
-use tenure_resp::{Parser, Protocol, SLOT_COUNT};
+use tenure_resp::{Parser, Protocol, Request, SLOT_COUNT};
 use tenure_scripts::{Eval, Source};
 use tenure_verbs::Versions;
 
 use crate::news::{Listening, News, WantedEvents};
-use crate::{Answer, Escorted, Layout, Listing, Order, Question, Sending, Step, Transaction, Work};
+use crate::{
+    Answer, Escorted, Get, Layout, Listing, Order, Question, Sending, Step, Strip, Transaction, Work,
+    key_from,
+};
 
 pub const SPOKEN: Versions = Versions { oldest: 4, newest: 4 };
 /// Room for the largest reply to a transaction.
 const MAX_MESSAGE_BYTES: usize = 160 << 20;
 /// A message this long is sent from where it is, and received into a buffer of its own.
 const LONG_BYTES: usize = 1 << 20;
+const BRIEF_REPLY_BYTES: usize = 16 << 10;
+/// A message's length and kind.
+const HEAD_BYTES: usize = 5;
 /// The reader makes its buffer larger when less than this is free.
 pub const ROOM_TO_READ_BYTES: usize = 8 << 10;
 
@@ -48,6 +55,7 @@ const EVAL: u8 = 7;
 const MAP_LIFE: u8 = 8;
 const FEED: u8 = 24;
 const LISTENING: u8 = 9;
+const GET: u8 = 10;
 const ESCORTED: u8 = 32;
 const REPLACED: u8 = 64;
 const OPENING: u8 = 65;
@@ -101,6 +109,8 @@ pub enum ToOwner {
 pub enum ToFront {
     /// Answers come in any order.
     Answer { id: u32, answer: Answer },
+    /// To a brief read. It is received as an answer.
+    Reply { id: u32, reply: Strip },
     /// Begins each batch. By itself it says that the owner runs, though it has no answer ready.
     State { clock: Instant, arrivals: u64 },
     /// Asks whether this write's client is still there (S22).
@@ -120,25 +130,99 @@ impl From<TryGetError> for Malformed {
 }
 
 /// `body` returns the kind. `rest_bytes` more will follow it.
-#[inline]
+#[inline(always)]
 fn put_message(output: &mut BytesMut, rest_bytes: usize, body: impl FnOnce(&mut BytesMut) -> u8) {
     let start = output.len();
-    output.put_bytes(0, 5);
+    output.extend_from_slice(&[0; HEAD_BYTES]);
     output[start + 4] = body(output);
     let length = (output.len() + rest_bytes - start - 4) as u32;
     output[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+/// What every order begins with.
+struct Label {
+    id: u32,
+    generation: u32,
+    slot: u16,
+    session: u64,
+    protocol: Protocol,
+    writes: bool,
+}
+
+impl Label {
+    const BYTES: usize = 20;
+
+    #[inline(always)]
+    fn encode(&self) -> [u8; Label::BYTES] {
+        let mut bytes = [0; Label::BYTES];
+        let mut room = &mut bytes[..];
+        room.put_u32_le(self.id);
+        room.put_u32_le(self.generation);
+        room.put_u16_le(self.slot);
+        room.put_u64_le(self.session);
+        room.put_slice(&[(self.protocol == Protocol::Resp3).into(), self.writes.into()]);
+        bytes
+    }
+
+    #[inline(always)]
+    fn decode(body: &[u8]) -> Option<Label> {
+        let mut bytes = &body.first_chunk::<{ Label::BYTES }>()?[..];
+        Some(Label {
+            id: bytes.get_u32_le(),
+            generation: bytes.get_u32_le(),
+            slot: Some(bytes.get_u16_le()).filter(|&slot| slot < SLOT_COUNT)?,
+            session: bytes.get_u64_le(),
+            protocol: if bytes.get_u8() == 0 { Protocol::Resp2 } else { Protocol::Resp3 },
+            writes: bytes.get_u8() != 0,
+        })
+    }
+}
+
+#[inline]
+pub fn put_get<R>(output: &mut BytesMut, id: u32, get: &Get<R>) {
+    let Get { generation, slot, session, protocol, .. } = *get;
+    put_message(output, 0, |output| {
+        output.extend_from_slice(&Label { id, generation, slot, session, protocol, writes: false }.encode());
+        output.extend_from_slice(&get.key);
+        GET
+    });
+}
+
+/// S28: the brief read at the front of `input`, if a whole one is there, and what follows it. `reader` is given its id.
+#[inline(always)]
+pub fn split_get<R>(input: &[u8], layout: Layout, reader: impl FnOnce(u32) -> R) -> Option<(Get<R>, &[u8])> {
+    let (body, rest) = split_message(input, GET, Label::BYTES + usize::from(u8::MAX))?;
+    let Label { id, generation, slot, session, protocol, writes: false } = Label::decode(body)? else {
+        return None;
+    };
+    let (key, partition) =
+        (key_from(&input[HEAD_BYTES + Label::BYTES..], body.len() - Label::BYTES), layout.partition_of(slot));
+    Some((Get { key, session, generation, slot, partition, protocol, reply: None, reader: reader(id) }, rest))
+}
+
+/// The id and the reply of the answer at the front of `input`, if it is whole, short and no error, and what follows it.
+#[inline(always)]
+pub fn split_reply(input: &[u8]) -> Option<(u32, &[u8], &[u8])> {
+    let (body, rest) = split_message(input, REPLY, BRIEF_REPLY_BYTES)?;
+    let (id, reply) = body.split_first_chunk().filter(|(_, reply)| !reply.starts_with(b"-"))?;
+    Some((u32::from_le_bytes(*id), reply, rest))
+}
+
+#[inline(always)]
+fn split_message(input: &[u8], kind: u8, most_bytes: usize) -> Option<(&[u8], &[u8])> {
+    let length = peek(input).filter(|head| head.kind == kind)?.bytes.checked_sub(1)?;
+    input[HEAD_BYTES..].split_at_checked(length).filter(|_| length <= most_bytes)
 }
 
 /// `work` stands for the order's own.
 #[inline]
 pub fn put_order(output: &mut BytesMut, id: u32, order: &Order, work: &Work, permit: Option<Permit>) {
     put_message(output, 0, |output| {
-        output.put_u32_le(id);
-        output.put_u32_le(order.generation);
-        output.put_u16_le(order.slot);
-        output.put_u64_le(order.session);
-        let write = order.sending.zip(permit);
-        output.put_slice(&[(order.protocol == Protocol::Resp3).into(), write.is_some().into()]);
+        let Order { generation, slot, session, protocol, sending, .. } = *order;
+        let write = sending.zip(permit);
+        output.extend_from_slice(
+            &Label { id, generation, slot, session, protocol, writes: write.is_some() }.encode(),
+        );
         if let Some((sending, permit)) = write {
             put_words(output, [sending.sender, sending.number, sending.first_sent_ms]);
             output.put_u8(sending.is_repeat.into());
@@ -193,6 +277,7 @@ pub fn put_to_front<'a>(output: &mut BytesMut, message: &'a ToFront) -> &'a [u8]
             });
             return &[];
         }
+        ToFront::Reply { id, reply } => (REPLY, id, &reply[..]),
         ToFront::Doubt { id } => (DOUBT, id, &[][..]),
         ToFront::Answer { id, answer } => match answer {
             Answer::Reply(reply) => (REPLY, id, &reply[..]),
@@ -204,8 +289,8 @@ pub fn put_to_front<'a>(output: &mut BytesMut, message: &'a ToFront) -> &'a [u8]
     };
     let (copied, rest) = reply.split_at(if reply.len() < LONG_BYTES { reply.len() } else { 0 });
     put_message(output, rest.len(), |output| {
-        output.put_u32_le(*id);
-        output.put_slice(copied);
+        output.extend_from_slice(&id.to_le_bytes());
+        output.extend_from_slice(copied);
         kind
     });
     rest
@@ -213,7 +298,7 @@ pub fn put_to_front<'a>(output: &mut BytesMut, message: &'a ToFront) -> &'a [u8]
 
 #[inline]
 fn put_words<const WORDS: usize>(output: &mut BytesMut, words: [u64; WORDS]) {
-    output.put_slice(words.map(u64::to_le_bytes).as_flattened());
+    output.extend_from_slice(words.map(u64::to_le_bytes).as_flattened());
 }
 
 fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
@@ -310,6 +395,11 @@ impl Head {
         self.kind < REPLACED
     }
 
+    #[inline]
+    pub fn is_call(self) -> bool {
+        self.kind == CALL
+    }
+
     /// Of an answer: what follows its kind and id.
     #[inline]
     pub fn reply_bytes(self) -> usize {
@@ -318,7 +408,7 @@ impl Head {
 }
 
 #[inline]
-pub(crate) fn peek(mut input: &[u8]) -> Option<Head> {
+pub fn peek(mut input: &[u8]) -> Option<Head> {
     Some(Head { bytes: input.try_get_u32_le().ok()? as usize, kind: input.try_get_u8().ok()? })
 }
 
@@ -384,12 +474,10 @@ pub fn decode_to_owner(mut body: BytesMut, layout: Layout) -> Result<ToOwner, Ma
 
 #[inline]
 fn decode_order(kind: u8, mut body: BytesMut, layout: Layout) -> Result<ToOwner, Malformed> {
-    let (id, generation) = (body.try_get_u32_le()?, body.try_get_u32_le()?);
-    let slot = Some(body.try_get_u16_le()?).filter(|&slot| slot < SLOT_COUNT).ok_or(Malformed)?;
-    let session = body.try_get_u64_le()?;
-    let protocol = if body.try_get_u8()? == 0 { Protocol::Resp2 } else { Protocol::Resp3 };
+    let Label { id, generation, slot, session, protocol, writes } = Label::decode(&body).ok_or(Malformed)?;
+    body.advance(Label::BYTES);
     let (mut sending, mut permit) = (None, None);
-    if body.try_get_u8()? != 0 {
+    if writes {
         sending = Some(Sending {
             sender: body.try_get_u64_le()?,
             number: body.try_get_u64_le()?,
@@ -410,6 +498,7 @@ fn decode_order(kind: u8, mut body: BytesMut, layout: Layout) -> Result<ToOwner,
 fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
     let work = match kind {
         CALL => Work::Call(decode_call(body, None)?),
+        GET => Work::Call(Call::new(Request::from_arguments(&[&b"GET"[..], &body])).or(Err(Malformed))?),
         EVAL => Work::Eval(take_eval(&mut body)?),
         VERSIONS => Work::Versions(Box::new(decode_call(body, Some(ServerCommand::Watch))?)),
         QUESTION => {
@@ -509,7 +598,6 @@ pub(crate) fn take_piece(input: &mut BytesMut) -> Result<BytesMut, Malformed> {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use tenure_resp::Request;
 
     use super::*;
 
@@ -598,6 +686,34 @@ mod tests {
         let others = [ToFront::State { clock: Instant(1), arrivals: 2 }, ToFront::Doubt { id: 3 }];
         for bytes in answers.into_iter().chain(others).map(encoded_for_front) {
             assert_eq!(encoded_for_front(decode_to_front(body(&bytes)).unwrap()), bytes);
+        }
+    }
+
+    #[test]
+    fn a_brief_read_is_the_same_order_whichever_way_it_is_taken() {
+        for length in [0, 1, 40, 41, 255] {
+            let key = key_from(&vec![7; length], length);
+            let get = Get {
+                key,
+                session: 4,
+                generation: 2,
+                slot: 3,
+                partition: 0,
+                protocol: Protocol::Resp3,
+                reply: None,
+                reader: 1,
+            };
+            let spelt_out = |get: &Get<u32>| {
+                encoded_for_owner(ToOwner::Order { id: get.reader, order: get.spell_out(), permit: None })
+            };
+            let mut bytes = BytesMut::new();
+            put_get(&mut bytes, 1, &get);
+            assert!((0..bytes.len()).all(|length| split_get(&bytes[..length], LAYOUT, |id| id).is_none()));
+            bytes.extend_from_slice(&[9; 50]);
+            let (brief, rest) = split_get(&bytes, LAYOUT, |id| id).unwrap();
+            assert_eq!((spelt_out(&brief), rest), (spelt_out(&get), &[9; 50][..]));
+            let whole = decode_to_owner(take_body(&mut bytes).unwrap().unwrap(), LAYOUT).unwrap();
+            assert_eq!(encoded_for_owner(whole), spelt_out(&get));
         }
     }
 

@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
-use tenure_host::{Signal, end_of_turn, hooks};
+use tenure_host::{Recycled, Signal, end_of_turn, hooks};
 use tenure_orders::gauge::Charge;
 use tenure_orders::news::News;
 use tenure_orders::wire::{Permit, ToFront};
-use tenure_orders::{Answer, Made, Order, PartitionId};
+use tenure_orders::{Answer, Get, Made, Order, PartitionId, Strip};
 
 use crate::fence::Rank;
 use crate::overtaking::Credit;
@@ -77,6 +77,15 @@ impl Remote {
     }
 }
 
+pub type CallersGet = Recycled<Get<Asker>>;
+
+/// Who waits for a caller's brief read.
+pub struct Asker {
+    pub caller: Rc<Caller>,
+    pub id: u32,
+    pub charge: Charge,
+}
+
 #[derive(Default)]
 pub struct Caller {
     /// Known from its first message, as is the sender of its writes.
@@ -140,15 +149,32 @@ impl Caller {
 
     #[inline]
     fn send_answer(&self, Unsent { id, answer, charge, .. }: Unsent) {
+        let bytes = if let Answer::Reply(reply) | Answer::Refused(reply) = &answer { reply.len() } else { 0 };
+        self.count_answer(id, bytes, charge);
+        self.push(ToFront::Answer { id, answer });
+    }
+
+    /// Whether a brief read's reply can be sent as it is. Otherwise it might overtake a long one.
+    #[inline]
+    pub fn takes_replies(&self) -> bool {
+        self.is_open() && !self.window.borrow().holds_any()
+    }
+
+    #[inline]
+    pub fn send_reply(&self, id: u32, reply: Strip, charge: Option<ReplyCharge>) {
+        self.count_answer(id, reply.len(), charge);
+        self.push(ToFront::Reply { id, reply });
+    }
+
+    #[inline]
+    fn count_answer(&self, id: u32, reply_bytes: usize, charge: Option<ReplyCharge>) {
         let mut bytes = size_of::<ToFront>();
-        match (charge, &answer) {
-            (Some(charge), _) => self.unwritten.borrow_mut().push_back((id, charge)),
-            (None, Answer::Reply(reply) | Answer::Refused(reply)) => bytes += reply.len(),
-            (None, _) => {}
+        match charge {
+            Some(charge) => self.unwritten.borrow_mut().push_back((id, charge)),
+            None => bytes += reply_bytes,
         }
         self.outgoing_bytes.update(|own| own + bytes);
         self.all_outgoing_bytes.update(|all| all + bytes);
-        self.push(ToFront::Answer { id, answer });
     }
 
     pub fn has_room_for_news(&self) -> bool {
@@ -189,7 +215,7 @@ impl Caller {
     /// An id is not used again before its answer has been written.
     #[inline]
     pub fn note_written(&self, message: &ToFront) {
-        if let ToFront::Answer { id, .. } = message {
+        if let ToFront::Answer { id, .. } | ToFront::Reply { id, .. } = message {
             self.unwritten.borrow_mut().pop_front_if(|(first, _)| first == id);
         }
     }

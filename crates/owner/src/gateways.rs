@@ -44,18 +44,25 @@ impl Trust {
 }
 
 impl<N: Neighbour> Owner<N> {
-    /// Reads the rest of a gateway's message.
-    #[inline]
-    pub(crate) async fn read_with_care(
+    /// Reads the rest of a message.
+    pub(crate) async fn read_body(
         &self,
-        caller: &Caller,
         reader: &mut Reader<'_, impl Fn()>,
         head: Head,
-    ) -> Result<ToOwner, Failure> {
-        let is_here = reader.buffered_bytes() >= size_of::<u32>() + head.bytes;
-        let body = if is_here { reader.body().await? } else { self.await_body(reader, head).await? };
+        trust: Trust,
+    ) -> Result<BytesMut, Failure> {
+        match reader.body_at_hand()? {
+            Some(body) => Ok(body),
+            None if trust == Trust::Node => reader.body().await,
+            None => self.await_body(reader, head).await,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn decode(&self, caller: &Caller, body: BytesMut, trust: Trust) -> Result<ToOwner, Malformed> {
         let message = wire::decode_to_owner(body, self.layout)?;
         let is_allowed = match &message {
+            _ if trust == Trust::Node => true,
             ToOwner::Order { order, .. } => {
                 could_be_a_clients(order, self.layout) && caller.credit.owed_words() < MOST_OWED_WORDS
             }
@@ -63,18 +70,18 @@ impl<N: Neighbour> Owner<N> {
             ToOwner::Notice(Notice::Taken { .. } | Notice::Word { .. } | Notice::Events(_)) => true,
             ToOwner::Notice(Notice::Replaced { .. }) => false,
         };
-        if is_allowed || hooks::sabotaged("S24") { Ok(message) } else { Err(Malformed.into()) }
+        if is_allowed || hooks::sabotaged("S24") { Ok(message) } else { Err(Malformed) }
     }
 
     /// The order has its room already, so a gateway that stopped in the middle would hold up other callers.
     async fn await_body(&self, reader: &mut Reader<'_, impl Fn()>, head: Head) -> Result<BytesMut, Failure> {
         let mut silence = Duration::ZERO;
         loop {
-            let before = reader.buffered_bytes();
+            let before = reader.at_hand().len();
             if let Some(body) = timeout(LOOK, reader.body()).await {
                 return body;
             }
-            let come = reader.buffered_bytes() - before;
+            let come = reader.at_hand().len() - before;
             silence = if come == 0 { silence + LOOK } else { Duration::ZERO };
             if silence >= SILENCE_PATIENCE || self.orders.is_crowded() && come * LOOKS_TO_FINISH < head.bytes
             {

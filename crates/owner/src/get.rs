@@ -3,12 +3,14 @@
 use std::borrow::Cow;
 use std::rc::{Rc, Weak};
 
+use bytes::Bytes;
 use tenure_commands::STRING;
 use tenure_host::{Recycled, hooks, prefetch};
-use tenure_orders::{Get, Ordered};
+use tenure_orders::{Answer, Get, Ordered, Strip};
 use tenure_resp::Reply;
 use tenure_store::{Access, Entry, Keys, Operation, Outcome, Receipt, Sending};
 
+use crate::caller::{Asker, CallersGet, Remote, ShutOut};
 use crate::job::{OrderJob, Source};
 use crate::owner::{Neighbour, Owner};
 
@@ -16,6 +18,7 @@ pub(crate) type GetOf<N> = Recycled<Get<<<N as Neighbour>::Ordered as Ordered>::
 
 pub enum Job<N: Neighbour> {
     Brief(Weak<Owner<N>>, GetOf<N>),
+    Callers(Weak<Owner<N>>, CallersGet),
     Whole(OrderJob<N>),
     /// Its owner has gone, and with it whoever would have had the answer.
     Void,
@@ -36,6 +39,58 @@ impl<N: Neighbour> Owner<N> {
         hooks::probe("owner: a brief read was spelt out");
         Source::Neighbour(self.neighbour.spell_out(get))
     }
+
+    #[inline(always)]
+    pub(crate) fn admit_callers_get(self: &Rc<Self>, get: CallersGet) {
+        if self.waiting.is_empty() {
+            self.store.submit(get.partition, Job::Callers(Rc::downgrade(self), get));
+        } else {
+            self.admit(spell_out_callers(get));
+        }
+    }
+
+    #[inline(always)]
+    fn answer_callers_get(&self, mut get: CallersGet) {
+        let reply = get.reply.take().expect("one that has no reply is spelt out");
+        if get.reader.caller.takes_replies() {
+            let charge = self.replies.charge_for_one(reply.len());
+            get.reader.caller.send_reply(get.reader.id, reply, charge);
+        } else {
+            self.replies.release_one(reply.len());
+            self.answer(spell_out_callers(get), Answer::Reply(Bytes::copy_from_slice(&reply)));
+        }
+    }
+
+    #[inline(always)]
+    fn echo<R>(&self, get: &Get<R>, shut_out: &ShutOut, entry: Option<Entry<'_>>) -> Option<Strip> {
+        if get.reply.is_some() || shut_out.has(get.partition, get.generation) {
+            return None;
+        }
+        let reply = match entry {
+            None => self.roll.cut(Reply::null_head(get.protocol), &[], &[]),
+            Some(Entry { kind: STRING, value, .. }) => {
+                self.roll.cut(Reply::bulk_head(value.len())?, value, b"\r\n")
+            }
+            Some(_) => return None,
+        };
+        self.count_lookup(entry.is_some());
+        self.replies.count(reply.len());
+        Some(reply)
+    }
+}
+
+#[inline(never)]
+pub(crate) fn spell_out_callers<N: Neighbour>(get: CallersGet) -> Source<N> {
+    hooks::probe("owner: a caller's brief read was spelt out");
+    let (order, Asker { caller, id, charge }) = (get.spell_out(), get.into_inner().reader);
+    Source::Caller(Box::new(Remote {
+        order,
+        made: Default::default(),
+        id,
+        permit: None,
+        caller,
+        _charge: charge,
+    }))
 }
 
 impl<N: Neighbour> Job<N> {
@@ -47,8 +102,11 @@ impl<N: Neighbour> Job<N> {
     #[inline(never)]
     fn into_whole(mut self) -> Option<OrderJob<N>> {
         self.forget_reply();
-        let Job::Brief(owner, get) = self else { return None };
-        Some(OrderJob { source: owner.upgrade()?.spell_out(get), owner })
+        match self {
+            Job::Brief(owner, get) => Some(OrderJob { source: owner.upgrade()?.spell_out(get), owner }),
+            Job::Callers(owner, get) => Some(OrderJob { source: spell_out_callers(get), owner }),
+            Job::Whole(_) | Job::Void => None,
+        }
     }
 }
 
@@ -62,6 +120,7 @@ impl<N: Neighbour> Operation for Job<N> {
     fn key(&self, key: usize) -> &[u8] {
         match self {
             Job::Brief(_, get) => &get.key,
+            Job::Callers(_, get) => &get.key,
             Job::Whole(job) => job.key(key),
             Job::Void => &[],
         }
@@ -82,7 +141,11 @@ impl<N: Neighbour> Operation for Job<N> {
 
     #[inline(always)]
     fn session(&self) -> u64 {
-        if let Job::Brief(_, get) = self { get.session } else { self.whole().map_or(0, OrderJob::session) }
+        match self {
+            Job::Brief(_, get) => get.session,
+            Job::Callers(_, get) => get.session,
+            _ => self.whole().map_or(0, OrderJob::session),
+        }
     }
 
     #[inline(always)]
@@ -91,7 +154,11 @@ impl<N: Neighbour> Operation for Job<N> {
     }
 
     fn group(&self) -> u16 {
-        if let Job::Brief(_, get) = self { get.slot } else { self.whole().map_or(0, OrderJob::group) }
+        match self {
+            Job::Brief(_, get) => get.slot,
+            Job::Callers(_, get) => get.slot,
+            _ => self.whole().map_or(0, OrderJob::group),
+        }
     }
 
     fn group_of(&self, key: usize) -> Option<u16> {
@@ -102,6 +169,7 @@ impl<N: Neighbour> Operation for Job<N> {
     fn prefetch(&self) {
         match self {
             Job::Brief(_, get) => prefetch(&**get),
+            Job::Callers(_, get) => prefetch(&**get),
             Job::Whole(job) => job.prefetch(),
             Job::Void => {}
         }
@@ -109,28 +177,22 @@ impl<N: Neighbour> Operation for Job<N> {
 
     #[inline(always)]
     fn echo(&mut self, entry: Option<Entry<'_>>) -> bool {
-        let (owner, get) = match self {
-            Job::Brief(owner, get) => (owner, get),
+        let (reply, place) = match self {
+            Job::Brief(owner, get) => {
+                (owner.upgrade().and_then(|it| it.echo(get, &it.shut_out, entry)), &mut get.reply)
+            }
+            Job::Callers(owner, get) => (
+                owner.upgrade().and_then(|it| it.echo(get, &get.reader.caller.shut_out, entry)),
+                &mut get.reply,
+            ),
             Job::Whole(job) => return job.echo(entry),
             Job::Void => return false,
         };
-        let Some(owner) = owner.upgrade() else { return false };
-        if get.reply.is_some() || owner.shut_out.has(get.partition, get.generation) {
-            return false;
-        }
-        let reply = match entry.map(|entry| (entry, Reply::bulk_head(entry.value.len()))) {
-            None => owner.roll.cut(Reply::null_head(get.protocol), &[], &[]),
-            Some((Entry { kind: STRING, value, .. }, Some(head))) => owner.roll.cut(head, value, b"\r\n"),
-            Some(_) => return false,
-        };
-        owner.count_lookup(entry.is_some());
-        owner.replies.count(reply.len());
-        get.reply = Some(reply);
-        true
+        reply.map(|reply| *place = Some(reply)).is_some()
     }
 
     fn execute(&mut self, keys: &mut Keys<'_>) {
-        if let Job::Brief(..) = self {
+        if let Job::Brief(..) | Job::Callers(..) = self {
             *self = std::mem::replace(self, Job::Void).into_whole().map_or(Job::Void, Job::Whole);
         }
         if let Job::Whole(job) = self { job.execute(keys) } else { keys.undo() }
@@ -139,17 +201,20 @@ impl<N: Neighbour> Operation for Job<N> {
     fn reply_bytes(&self) -> usize {
         match self {
             Job::Brief(_, get) => get.reply.as_deref().map_or(0, <[u8]>::len),
+            Job::Callers(_, get) => get.reply.as_deref().map_or(0, <[u8]>::len),
             _ => self.whole().map_or(0, OrderJob::reply_bytes),
         }
     }
 
     #[inline(always)]
     fn forget_reply(&mut self) {
-        if let Job::Whole(job) = self {
-            job.forget_reply();
-        } else if let Job::Brief(owner, get) = self
-            && let Some(reply) = get.reply.take()
-        {
+        let (owner, reply) = match self {
+            Job::Brief(owner, get) => (owner, get.reply.take()),
+            Job::Callers(owner, get) => (owner, get.reply.take()),
+            Job::Whole(job) => return job.forget_reply(),
+            Job::Void => return,
+        };
+        if let Some(reply) = reply {
             owner.upgrade().inspect(|owner| owner.replies.release_one(reply.len()));
         }
     }
@@ -178,6 +243,11 @@ impl<N: Neighbour> Operation for Job<N> {
             Job::Brief(owner, get) if get.reply.is_some() && matches!(outcome, Outcome::Done) => {
                 if let Some(owner) = owner.upgrade() {
                     owner.answer_get(get);
+                }
+            }
+            Job::Callers(owner, get) if get.reply.is_some() && matches!(outcome, Outcome::Done) => {
+                if let Some(owner) = owner.upgrade() {
+                    owner.answer_callers_get(get);
                 }
             }
             Job::Whole(job) => job.finish(outcome),

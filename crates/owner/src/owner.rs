@@ -37,7 +37,7 @@ pub trait Neighbour: 'static {
     /// A caller's routes, which are of this plan, count the node dead.
     fn note_replaced(&self, plan_version: u64);
     /// A gateway's order counts as a client's request.
-    fn note_request(&self, order: &Order);
+    fn note_request(&self, slot: u16, key: Option<&[u8]>, is_read: bool);
     /// Asks the owner of a hot key, as for a client of this relay.
     fn relay(&self, order: &Order) -> impl Future<Output = Answer>;
 }

@@ -53,7 +53,13 @@ impl Replies {
 
     /// Stops counting a reply of this length.
     pub fn release_one(self: &Rc<Self>, bytes: usize) {
-        drop(Length::of(bytes).map(|_| ReplyCharge { replies: self.clone(), bytes }));
+        drop(self.charge_for_one(bytes));
+    }
+
+    /// For a reply of this length, which has been counted unless it is free.
+    #[inline]
+    pub fn charge_for_one(self: &Rc<Self>, bytes: usize) -> Option<ReplyCharge> {
+        Length::of(bytes).map(|_| ReplyCharge { replies: self.clone(), bytes })
     }
 
     /// Stops counting this many bytes of each [`Length`].

@@ -6,15 +6,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use tenure_host::{Instant, Stream, now, sleep, spawn};
-use tenure_orders::gauge::Charge;
+use tenure_host::{Instant, Recycled, Stream, hooks, now, sleep, spawn};
+use tenure_orders::gauge::{Charge, Size};
 use tenure_orders::link::{PULSE, Reader, SILENCE_PATIENCE, Writer};
-use tenure_orders::wire::{self, Notice, ToFront, ToOwner};
-use tenure_orders::{Answer, Failure, OPERATION_BYTES, Order};
+use tenure_orders::wire::{self, Head, Malformed, Notice, Permit, ToFront, ToOwner};
+use tenure_orders::{Answer, Failure, OPERATION_BYTES, Order, PartitionId};
 use tenure_store::{Length, Standing};
 
-use crate::caller::{Caller, Remote};
+use crate::caller::{Asker, Caller, CallersGet, Remote};
 use crate::gateways::Trust;
+use crate::get::spell_out_callers;
 use crate::job::Source;
 use crate::owner::{Neighbour, Owner};
 
@@ -22,6 +23,8 @@ use crate::owner::{Neighbour, Owner};
 const REASSURANCE: Duration = Duration::from_millis(500);
 /// A caller whose replies keep others waiting is given up after this long without a pulse.
 const CROWDED_PATIENCE: Duration = Duration::from_millis(500);
+/// The store takes this many orders together, between two looks at the clock.
+const LONGEST_RUN: usize = 32;
 
 impl<N: Neighbour> Owner<N> {
     /// For a caller that has passed the handshake. Returns when it is gone.
@@ -61,32 +64,19 @@ impl<N: Neighbour> Owner<N> {
         let (mut reader, mut reassured_at) =
             (Reader::new(stream, || caller.credit.note_bytes()), Instant::default());
         loop {
+            caller.activity.until(|| !caller.is_backed_up()).await;
             let head = reader.head().await?;
+            if self.receiving.is_over() {
+                self.receiving.next().await;
+            }
+            if self.store.together(|| self.take_run(caller, &mut reader, trust))? {
+                continue;
+            }
             trust.check_length(head)?;
             let bytes = head.bytes + OPERATION_BYTES;
             let _room = if head.is_order() { Some(self.make_room(caller, bytes).await) } else { None };
-            let message = match trust {
-                Trust::Node => wire::decode_to_owner(reader.body().await?, self.layout)?,
-                Trust::Gateway => self.read_with_care(caller, &mut reader, head).await?,
-            };
-            if self.receiving.seems_over() {
-                self.receiving.next().await;
-            }
-            match message {
-                ToOwner::Order { id, order, permit } => {
-                    let _charge = self.orders.take(bytes + order.work.bookkeeping_bytes());
-                    self.take(
-                        trust,
-                        Remote {
-                            order,
-                            made: Default::default(),
-                            id,
-                            permit,
-                            caller: caller.clone(),
-                            _charge,
-                        },
-                    );
-                }
+            match self.decode(caller, self.read_body(&mut reader, head, trust).await?, trust)? {
+                ToOwner::Order { id, order, permit } => self.take(caller, trust, head, (id, order, permit)),
                 ToOwner::Notice(Notice::Opening { front, number, sender }) => {
                     caller.rank.get_or_init(|| self.fences.open(front, number));
                     caller.sender.set(sender);
@@ -110,22 +100,84 @@ impl<N: Neighbour> Owner<N> {
                     self.neighbour.note_replaced(plan_version)
                 }
             }
-            caller.activity.until(|| !caller.is_backed_up()).await;
         }
     }
 
-    /// An owner passes on nothing of a node's, so forwarding cannot loop.
-    #[inline]
-    fn take(self: &Rc<Self>, trust: Trust, remote: Remote) {
-        let is_served =
-            matches!(self.store.standing(remote.order.partition), Standing::Serving | Standing::Leaving);
-        if trust == Trust::Gateway {
-            self.neighbour.note_request(&remote.order);
-            if !is_served && remote.order.session == Order::RELAYED {
-                return spawn(self.clone().relay(remote));
+    /// Takes the light orders that are next, if they are whole and need not wait for room. False if there are none.
+    #[inline(never)]
+    fn take_run(
+        self: &Rc<Self>,
+        caller: &Rc<Caller>,
+        reader: &mut Reader<'_, impl Fn()>,
+        trust: Trust,
+    ) -> Result<bool, Malformed> {
+        let mut taken = 0;
+        while taken < LONGEST_RUN
+            && !self.orders.is_full(Size::Tiny)
+            && !hooks::provoke("owner: end a run of orders")
+        {
+            taken += 1;
+            let asker = |id| Asker { caller: caller.clone(), id, charge: self.orders.take(OPERATION_BYTES) };
+            if let Some((get, rest)) = wire::split_get(reader.at_hand(), self.layout, asker) {
+                reader.skip(reader.at_hand().len() - rest.len());
+                self.take_get(trust, Recycled::with(|| get));
+            } else if let Some(head) = wire::peek(reader.at_hand())
+                && head.is_call()
+                && Size::of(head.bytes + OPERATION_BYTES) == Size::Tiny
+                && let Some(body) = reader.body_at_hand()?
+                && let ToOwner::Order { id, order, permit } = self.decode(caller, body, trust)?
+            {
+                let is_light = order.work.key_count() == 1;
+                self.take(caller, trust, head, (id, order, permit));
+                if !is_light {
+                    break;
+                }
+            } else {
+                return Ok(taken > 1);
             }
         }
-        let source = Source::Caller(Box::new(remote));
+        Ok(taken > 0)
+    }
+
+    /// S24: a key of another partition is merely not found.
+    #[inline(always)]
+    fn take_get(self: &Rc<Self>, trust: Trust, get: CallersGet) {
+        if trust == Trust::Gateway {
+            self.neighbour.note_request(get.slot, Some(&get.key), true);
+        }
+        if self.is_served(get.partition) && !get.reader.caller.shut_out.has(get.partition, get.generation) {
+            self.admit_callers_get(get);
+        } else {
+            self.answer(spell_out_callers(get), Answer::Returned);
+        }
+    }
+
+    #[inline]
+    fn is_served(&self, partition: PartitionId) -> bool {
+        matches!(self.store.standing(partition), Standing::Serving | Standing::Leaving)
+    }
+
+    /// An owner passes on nothing of a node's, so forwarding cannot loop.
+    #[inline(always)]
+    fn take(
+        self: &Rc<Self>,
+        caller: &Rc<Caller>,
+        trust: Trust,
+        head: Head,
+        (id, order, permit): (u32, Order, Option<Permit>),
+    ) {
+        let _charge = self.orders.take(head.bytes + OPERATION_BYTES + order.work.bookkeeping_bytes());
+        let remote =
+            Box::new(Remote { order, made: Default::default(), id, permit, caller: caller.clone(), _charge });
+        let (is_served, Order { work, slot, .. }) = (self.is_served(remote.order.partition), &remote.order);
+        if trust == Trust::Gateway {
+            let key = (work.key_count() > 0 && !work.is_keyless()).then(|| work.key(0));
+            self.neighbour.note_request(*slot, key, !remote.order.writes());
+            if !is_served && remote.order.session == Order::RELAYED {
+                return spawn(self.clone().relay(*remote));
+            }
+        }
+        let source = Source::Caller(remote);
         if is_served && self.may_run(&source) {
             self.admit(source)
         } else {

@@ -66,6 +66,7 @@ impl Window {
         self.untaken_bytes = self.untaken_bytes.saturating_sub(bytes);
     }
 
+    #[inline]
     pub fn holds_any(&self) -> bool {
         !self.held.is_empty()
     }

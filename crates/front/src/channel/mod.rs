@@ -7,10 +7,11 @@ mod reads;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use bytes::BytesMut;
 use slab::Slab;
 use tenure_host::{Instant, Signal, end_of_turn};
 use tenure_orders::link::WINDOW_BYTES;
-use tenure_orders::wire::Notice;
+use tenure_orders::wire::{self, Notice};
 use tenure_orders::{Answer, OPERATION_BYTES, PartitionId, Work};
 
 use self::numbers::Numbers;
@@ -19,13 +20,15 @@ use self::questions::{Asked, Questions, topic};
 use self::reads::Reads;
 use crate::client::Connection;
 use crate::escort::Gathering;
-use crate::operation::{Operation, Operations, Origin};
+use crate::operation::{BriefRead, Operation, Operations, Origin};
 
 /// A question has room for this many reads from the start.
 const FIRST_READERS: usize = 4;
 
 /// What waits for one answer.
 enum Waiter {
+    /// S28: it is spelt out if a write must carry it, or if it gets anything but a short reply.
+    Brief(BriefRead),
     One(Box<Operation>),
     /// With the reads that share it.
     Question(Box<Asked>, Operations),
@@ -39,6 +42,7 @@ struct Pending {
 impl Waiter {
     fn operations(&self) -> &[Box<Operation>] {
         match self {
+            Waiter::Brief(_) => &[],
             Waiter::One(operation) => std::slice::from_ref(operation),
             Waiter::Question(_, readers) => readers,
         }
@@ -46,6 +50,7 @@ impl Waiter {
 
     fn operations_mut(&mut self) -> &mut [Box<Operation>] {
         match self {
+            Waiter::Brief(_) => &mut [],
             Waiter::One(operation) => std::slice::from_mut(operation),
             Waiter::Question(_, readers) => readers,
         }
@@ -67,7 +72,9 @@ pub struct Channel {
     pub doubted: RefCell<Vec<(u32, Option<u64>)>>,
     /// Of the long answers that have come, and that the owner still counts against its window.
     pub untaken_bytes: Cell<usize>,
-    /// Notified when there is something new to send, to take or to vouch for.
+    has_more: Signal,
+    pub has_begun_to_wait: Signal,
+    /// Notified at the owner's first word, and when there is something new to take or to vouch for.
     pub activity: Signal,
     /// The owner's, as it last told them. It has no count of zero.
     pub arrivals: Cell<u64>,
@@ -97,6 +104,8 @@ impl Channel {
             acknowledged: Cell::new(0),
             doubted: RefCell::default(),
             untaken_bytes: Cell::new(0),
+            has_more: Signal::default(),
+            has_begun_to_wait: Signal::default(),
             activity: Signal::default(),
             arrivals: Cell::new(0),
             clock: Cell::default(),
@@ -124,7 +133,7 @@ impl Channel {
 
     pub fn notify(&self, notice: Notice) {
         self.notices.borrow_mut().push(notice);
-        self.activity.notify();
+        self.has_more.notify();
     }
 
     pub fn has_more_to_acknowledge(&self) -> bool {
@@ -144,7 +153,8 @@ impl Channel {
             Work::Call(read) if operation.may_share => {
                 // Any request may use any key of its slot, so a read may join only its connection's last one there.
                 let is_ordered = operation.client().is_some_and(|client| client.session_id == order.session);
-                let topic = topic(order, if is_ordered { &[] } else { read.request().frame() });
+                let topic =
+                    topic(order.session, order.slot, if is_ordered { &[] } else { read.request().frame() });
                 if let Some(Pending { waiter: Waiter::Question(asked, readers), .. }) =
                     questions.unsent(topic).and_then(|id| pending.get_mut(id))
                     && asked.is_for(order, read)
@@ -158,39 +168,75 @@ impl Channel {
                 Waiter::Question(asked.into(), readers)
             }
             _ => {
-                questions.close_before(order);
+                questions.close(order.session, order.slot);
                 Waiter::One(operation)
             }
         };
-        pending.insert(Pending { waiter, has_left: false });
-        let mut unsent = self.unsent.borrow_mut();
-        unsent.push(id as u32);
-        if unsent.len() == 1 {
-            self.activity.notify();
-        }
+        self.enqueue(&mut pending, waiter);
         false
+    }
+
+    #[inline]
+    pub fn send_get(&self, get: BriefRead) {
+        self.questions.borrow_mut().close(get.session, get.slot);
+        self.enqueue(&mut self.pending.borrow_mut(), Waiter::Brief(get));
+    }
+
+    #[inline(always)]
+    fn enqueue(&self, pending: &mut Slab<Pending>, waiter: Waiter) {
+        let mut unsent = self.unsent.borrow_mut();
+        unsent.push(pending.insert(Pending { waiter, has_left: false }) as u32);
+        if unsent.len() == 1 {
+            self.has_more.notify();
+        }
+        if pending.len() == 1 {
+            self.has_begun_to_wait.notify();
+        }
     }
 
     /// Waits for something to send, and then for the end of the turn, so that all travels together. Gives the ids of orders.
     pub async fn next_batch(&self, batch: &mut Vec<u32>) {
-        self.activity.until(|| !self.unsent.borrow().is_empty() || !self.notices.borrow().is_empty()).await;
+        self.has_more.until(|| !self.unsent.borrow().is_empty() || !self.notices.borrow().is_empty()).await;
         end_of_turn().await;
         self.questions.borrow_mut().mark_sent();
         std::mem::swap(batch, &mut self.unsent.borrow_mut());
     }
 
-    /// S25, for an order of a gateway's that is about to leave.
+    /// Encodes one of a batch, if it is a brief read. `is_escorted`: see [`Self::arrange_escort`].
     #[inline]
-    pub fn arrange_escort(&self, id: u32) {
-        let (pending, reads) = (&mut *self.pending.borrow_mut(), &mut *self.reads.borrow_mut());
-        let operation = &pending[id as usize].waiter.operations()[0];
-        if !matches!(operation.origin, Origin::Client(..)) || operation.order.work.is_keyless() {
-            return;
-        } else if !operation.order.writes() {
-            return reads.add(id, &operation.order);
+    pub fn leave_if_brief(&self, id: u32, is_escorted: bool, output: &mut BytesMut) -> bool {
+        let pending = &mut self.pending.borrow_mut()[id as usize];
+        let Waiter::Brief(get) = &pending.waiter else { return false };
+        wire::put_get(output, id, get);
+        if is_escorted {
+            self.reads.borrow_mut().add(id, (get.session, get.slot));
         }
-        let ahead =
-            reads.take_ahead_of(&operation.order, |id| &pending[id as usize].waiter.operations()[0].order);
+        pending.has_left = true;
+        true
+    }
+
+    /// S25, for any other order of a gateway's that is about to leave.
+    #[inline]
+    pub fn arrange_escort(&self, id: u32, spell_out: impl Fn(BriefRead) -> Box<Operation>) {
+        let (pending, reads) = (&mut *self.pending.borrow_mut(), &mut *self.reads.borrow_mut());
+        let Operation { order, origin, .. } = &*pending[id as usize].waiter.operations()[0];
+        if !matches!(origin, Origin::Client(..)) || order.work.is_keyless() {
+            return;
+        } else if !order.writes() {
+            return reads.add(id, (order.session, order.slot));
+        }
+        let others = reads.about((order.session, order.slot));
+        if others.is_empty() {
+            return;
+        }
+        for &read in &others {
+            let Pending { waiter, has_left } = pending.remove(read as usize);
+            let waiter = if let Waiter::Brief(get) = waiter { Waiter::One(spell_out(get)) } else { waiter };
+            assert_eq!(pending.insert(Pending { waiter, has_left }), read as usize, "it keeps its id");
+        }
+        let operation = &pending[id as usize].waiter.operations()[0];
+        let ahead = reads
+            .take_ahead_of(&operation.order, others, |id| &pending[id as usize].waiter.operations()[0].order);
         // A repeat carries those that it did at first, which are all that can be ahead of it.
         if ahead.is_empty() || operation.order.is_repeat() {
             return;
@@ -213,6 +259,7 @@ impl Channel {
         let pending = &mut self.pending.borrow_mut()[id as usize];
         pending.has_left = true;
         match &mut pending.waiter {
+            Waiter::Brief(_) => unreachable!("it has left by itself"),
             Waiter::One(operation) => encode(operation, None),
             Waiter::Question(asked, readers) => encode(&mut readers[0], Some(&asked.work)),
         }
@@ -227,13 +274,14 @@ impl Channel {
 
     /// Of each order that awaits its answer: its partition, and the bytes of its request.
     pub fn awaited(&self) -> Vec<(PartitionId, usize)> {
-        let of = |operation: &Operation| {
-            (
-                operation.order.partition,
-                operation.charge.as_ref().map_or(0, |it| it.bytes().saturating_sub(OPERATION_BYTES)),
-            )
+        let of = |waiter: &Waiter| match (waiter, waiter.operations()) {
+            (Waiter::Brief(get), _) => (get.partition, get.key.len()),
+            (_, all) => (
+                all[0].order.partition,
+                all[0].charge.as_ref().map_or(0, |it| it.bytes().saturating_sub(OPERATION_BYTES)),
+            ),
         };
-        self.pending.borrow().iter().map(|(_, it)| of(&it.waiter.operations()[0])).collect()
+        self.pending.borrow().iter().map(|(_, it)| of(&it.waiter)).collect()
     }
 
     /// The clients that have a write on it.
@@ -245,9 +293,26 @@ impl Channel {
             .collect()
     }
 
+    /// For a reply that has come. `None` if no brief read waits for it.
+    #[inline]
+    pub fn take_get(&self, id: u32) -> Option<BriefRead> {
+        let mut pending = self.pending.borrow_mut();
+        pending.get(id as usize).filter(|it| it.has_left && matches!(it.waiter, Waiter::Brief(_)))?;
+        let Waiter::Brief(get) = pending.remove(id as usize).waiter else { unreachable!("it was just seen") };
+        self.reads.borrow_mut().remove(id);
+        self.answers_received.update(|count| count + 1);
+        Some(get)
+    }
+
     /// Gives the answer that has come to each operation that waited for it.
     #[inline]
-    pub fn take_answered(&self, id: u32, answer: Answer, settle: impl Fn(Box<Operation>, Answer)) {
+    pub fn take_answered(
+        &self,
+        id: u32,
+        answer: Answer,
+        spell_out: impl Fn(BriefRead) -> Box<Operation>,
+        settle: impl Fn(Box<Operation>, Answer),
+    ) {
         self.answers_received.update(|count| count + 1);
         if !self.pending.borrow().get(id as usize).is_some_and(|pending| pending.has_left) {
             return;
@@ -255,6 +320,7 @@ impl Channel {
         self.reads.borrow_mut().remove(id);
         let Pending { waiter, .. } = self.pending.borrow_mut().remove(id as usize);
         match waiter {
+            Waiter::Brief(get) => settle(spell_out(get), answer),
             Waiter::One(operation) => settle(operation, answer),
             Waiter::Question(asked, readers) => {
                 let answer = self.questions.borrow_mut().interpret(&asked, answer);
@@ -264,11 +330,15 @@ impl Channel {
     }
 
     /// Returns what still waited, and whether each may have reached the owner.
-    pub fn close(&self) -> impl Iterator<Item = (Box<Operation>, bool)> {
+    pub fn close(
+        &self,
+        spell_out: impl Fn(BriefRead) -> Box<Operation>,
+    ) -> impl Iterator<Item = (Box<Operation>, bool)> {
         self.is_closed.set(true);
         self.questions.take();
-        self.pending.take().into_iter().flat_map(|(_, Pending { waiter, has_left, .. })| {
+        self.pending.take().into_iter().flat_map(move |(_, Pending { waiter, has_left, .. })| {
             let operations = match waiter {
+                Waiter::Brief(get) => vec![spell_out(get)],
                 Waiter::One(operation) => vec![operation],
                 Waiter::Question(_, readers) => readers,
             };

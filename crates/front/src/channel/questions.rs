@@ -78,10 +78,11 @@ impl Questions {
         Asked { work, key: read.key_bytes(0), session: order.session, protocol: order.protocol, known }
     }
 
-    /// Reads that come after `order` in its session must not join a question that is ahead of it.
-    pub fn close_before(&mut self, order: &Order) {
+    /// Reads that come after an order of their session and slot must not join a question that is ahead of it.
+    #[inline]
+    pub fn close(&mut self, session: u64, slot: u16) {
         if !self.unsent.is_empty() {
-            self.unsent.remove(&topic(order, &[]));
+            self.unsent.remove(&topic(session, slot, &[]));
         }
     }
 
@@ -126,6 +127,6 @@ impl Questions {
     }
 }
 
-pub fn topic(order: &Order, subject: &[u8]) -> u64 {
-    FxBuildHasher.hash_one((order.session, order.slot, subject))
+pub fn topic(session: u64, slot: u16, subject: &[u8]) -> u64 {
+    FxBuildHasher.hash_one((session, slot, subject))
 }

@@ -6,9 +6,12 @@ use tenure_orders::Order;
 const LISTS: usize = 256;
 const NONE: u32 = u32::MAX;
 
+/// A session and a slot.
+type Topic = (u64, u16);
+
 #[derive(Clone, Copy)]
 struct Link {
-    topic: (u64, u16),
+    topic: Topic,
     earlier: u32,
     later: u32,
 }
@@ -23,12 +26,11 @@ pub struct Reads {
 
 impl Reads {
     #[inline]
-    pub fn add(&mut self, id: u32, read: &Order) {
+    pub fn add(&mut self, id: u32, topic: Topic) {
         if self.links.len() <= id as usize {
             self.links.resize(id as usize + 1, None);
             self.latest.resize(LISTS, NONE);
         }
-        let topic = (read.session, read.slot);
         let earlier = std::mem::replace(&mut self.latest[list_of(topic)], id);
         self.link(earlier).into_iter().for_each(|link| link.later = id);
         self.links[id as usize] = Some(Link { topic, earlier, later: NONE });
@@ -48,17 +50,27 @@ impl Reads {
         }
     }
 
-    /// Those that may share a key with the write, and that no earlier write has taken. S33: a script may use any key of its slot.
+    /// Those that no write has taken.
+    #[inline]
+    pub fn about(&mut self, topic: Topic) -> Vec<u32> {
+        let (mut id, mut found) = (self.latest.get(list_of(topic)).copied().unwrap_or(NONE), Vec::new());
+        while let Some(link) = self.link(id) {
+            found.extend((link.topic == topic).then_some(id));
+            id = link.earlier;
+        }
+        found
+    }
+
+    /// Those of the write's topic that may share a key with it. S33: a script may use any key of its slot.
     ///
     /// A read that shares a key with one of them is taken too. If it were run again, it could see that key later than a read
     /// behind it did.
-    pub fn take_ahead_of<'a>(&mut self, write: &'a Order, order_of: impl Fn(u32) -> &'a Order) -> Vec<u32> {
-        let (topic, mut others) = ((write.session, write.slot), Vec::new());
-        let mut id = self.latest.get(list_of(topic)).copied().unwrap_or(NONE);
-        while let Some(link) = self.link(id) {
-            others.extend((link.topic == topic).then_some(id));
-            id = link.earlier;
-        }
+    pub fn take_ahead_of<'a>(
+        &mut self,
+        write: &'a Order,
+        mut others: Vec<u32>,
+        order_of: impl Fn(u32) -> &'a Order,
+    ) -> Vec<u32> {
         let (mut taken, mut keys, mut latest, mut looked_at) =
             (Vec::new(), FxHashSet::default(), Some(write), 0);
         while let Some(order) = latest.filter(|_| !others.is_empty()) {
@@ -85,7 +97,7 @@ impl Reads {
 }
 
 #[inline]
-fn list_of((session, slot): (u64, u16)) -> usize {
+fn list_of((session, slot): Topic) -> usize {
     (session ^ u64::from(slot)) as usize % LISTS
 }
 
@@ -123,10 +135,13 @@ mod tests {
 
     fn taken(ahead: &[&str], answered: &[u32], write: &str) -> BTreeSet<u32> {
         let (mut reads, ahead) = (Reads::default(), Vec::from_iter(ahead.iter().map(|read| order(read))));
-        (0..).zip(&ahead).for_each(|(id, read)| reads.add(id, read));
+        (0..).zip(&ahead).for_each(|(id, read)| reads.add(id, (read.session, read.slot)));
         answered.iter().for_each(|&id| reads.remove(id));
         let write = order(write);
-        let mut take = || reads.take_ahead_of(&write, |id| &ahead[id as usize]);
+        let mut take = || {
+            let others = reads.about((write.session, write.slot));
+            reads.take_ahead_of(&write, others, |id| &ahead[id as usize])
+        };
         let (first, second) = (take(), take());
         assert_eq!(second, []);
         first.into_iter().collect()

@@ -15,7 +15,7 @@ use super::{cut_off, receiving, sending};
 use crate::channel::Channel;
 use crate::config::Credentials;
 use crate::news;
-use crate::replies::settle_forwarded;
+use crate::replies::{settle_forwarded, spell_out};
 use crate::state::Front;
 
 /// An owner that owes answers is given up after this long without one, once the routes say that it is dead.
@@ -58,7 +58,7 @@ pub async fn dial(front: &Front, channel: &Channel, node: NodeId, address: &str)
         tracing::debug!(peer = address, "a channel has ended: {failure}");
     }
     news::note_break(front, node);
-    for (mut operation, has_left) in channel.close() {
+    for (mut operation, has_left) in channel.close(|get| spell_out(front, get)) {
         // Else each try at a node beyond a split would add seconds to the time for which work is held.
         operation.held_since = operation.held_since.or(channel.quiet_since.get());
         front.lanes.with(operation.order.partition, |lane| lane.outage = lane.outage.max(silence));
@@ -100,7 +100,7 @@ async fn notice_silence(
     silence: &mut Duration,
 ) -> Result<Infallible, Failure> {
     loop {
-        channel.activity.until(|| channel.is_waiting()).await;
+        channel.has_begun_to_wait.until(|| channel.is_waiting()).await;
         let (began, before) = (now(), channel.answers_received.get());
         channel.quiet_since.update(|since| since.or(Some(began)));
         sleep(SILENCE_CHECK).await;

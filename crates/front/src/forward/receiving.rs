@@ -3,19 +3,22 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tenure_host::{Stream, now, timeout};
+use smallvec::SmallVec;
+use tenure_host::{Stream, now, prefetch, timeout};
 use tenure_orders::gauge::Charge;
 use tenure_orders::link::{Reader, WINDOW_BYTES, long_bytes};
 use tenure_orders::wire::{self, Head, ToFront};
-use tenure_orders::{Answer, Answered, FREE_REPLY_BYTES, Failure, NodeId, PartitionId};
+use tenure_orders::{Answer, Answered, FREE_REPLY_BYTES, Failure, NodeId, PartitionId, Strip};
 
 use crate::channel::Channel;
 use crate::news::hear;
-use crate::replies::settle_forwarded;
+use crate::operation::BriefRead;
+use crate::replies::{settle_forwarded, settle_gets, spell_out};
 use crate::state::Front;
 
 /// An answer waits for room for no longer, so that its owner does not give this front up.
 const ANSWERS_PATIENCE: Duration = Duration::from_secs(2);
+const LONGEST_RUN: usize = 64;
 
 pub async fn receive(
     front: &Front,
@@ -25,17 +28,22 @@ pub async fn receive(
 ) -> Result<Infallible, Failure> {
     let (mut reader, time_slice) =
         (Reader::new(stream, || channel.heard_at.set(now())), &front.channels.receiving);
+    let mut gets = Vec::new();
     loop {
         let head = reader.head().await?;
-        let _room =
-            if head.reply_bytes() > FREE_REPLY_BYTES { make_room(front, channel, head).await } else { None };
-        let message = wire::decode_to_front(reader.body().await?)?;
         if time_slice.seems_over() {
             time_slice.next().await;
         }
+        if take_run(front, channel, &mut reader, &mut gets) {
+            continue;
+        }
+        let _room =
+            if head.reply_bytes() > FREE_REPLY_BYTES { make_room(front, channel, head).await } else { None };
+        let message = wire::decode_to_front(reader.body().await?)?;
         match message {
             ToFront::Answer { id, answer } => {
-                channel.take_answered(id, answer, |operation, answer| {
+                let spell_out = |get| spell_out(front, get);
+                channel.take_answered(id, answer, spell_out, |operation, answer| {
                     if !matches!(answer, Answer::Reply(_)) {
                         note_return(front, node, operation.order.partition, &answer);
                     }
@@ -46,6 +54,7 @@ pub async fn receive(
                     channel.activity.notify();
                 }
             }
+            ToFront::Reply { .. } => unreachable!("it is decoded as an answer"),
             ToFront::State { clock, arrivals } => {
                 channel.clock.set(clock);
                 if channel.arrivals.replace(arrivals) == 0 {
@@ -60,6 +69,33 @@ pub async fn receive(
             }
         }
     }
+}
+
+/// S28: settles the brief reads whose replies are next, if those need not wait for room. False if there are none.
+#[inline(never)]
+fn take_run(
+    front: &Front,
+    channel: &Channel,
+    reader: &mut Reader<'_, impl Fn()>,
+    gets: &mut Vec<BriefRead>,
+) -> bool {
+    let (mut rest, mut places) = (reader.at_hand(), SmallVec::<[_; LONGEST_RUN]>::new());
+    while gets.len() < LONGEST_RUN
+        && front.clients.flight.has_room_for_answer(false)
+        && let Some((id, reply, after)) = wire::split_reply(rest)
+        && let Some(get) = channel.take_get(id)
+    {
+        prefetch(&*get);
+        gets.push(get);
+        let end = reader.at_hand().len() - after.len();
+        places.push(end - reply.len()..end);
+        rest = after;
+    }
+    let Some(last) = places.last() else { return false };
+    let all = Strip::from(reader.take(last.end));
+    gets.iter_mut().zip(places).for_each(|(get, place)| get.reply = Some(all.part(place)));
+    settle_gets(front, gets);
+    true
 }
 
 /// S44: a try that the partition's owner gave up was an outage. One that a deposed owner gave up was not, and after a

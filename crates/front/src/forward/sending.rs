@@ -10,6 +10,7 @@ use tenure_orders::{Failure, Sending};
 use crate::channel::Channel;
 use crate::client::BEFORE_ANY_TIME_OUT;
 use crate::operation::Operation;
+use crate::replies::spell_out;
 use crate::routing::{HALF_CLOSE, gives_up_waiting, is_given_up};
 use crate::state::Front;
 
@@ -38,8 +39,10 @@ pub async fn send(front: &Front, channel: &Channel, stream: &Stream) -> Result<I
         }
         put_notices(&mut writer);
         for id in batch.drain(..) {
-            if front.config.is_gateway() {
-                channel.arrange_escort(id);
+            if channel.leave_if_brief(id, front.config.is_gateway(), &mut writer.output) {
+                continue;
+            } else if front.config.is_gateway() {
+                channel.arrange_escort(id, |get| spell_out(front, get));
             }
             channel.leave(id, |operation, question| {
                 let permit = operation.order.writes().then(|| prepare_write(front, channel, operation));
@@ -108,7 +111,7 @@ pub async fn vouch(front: &Front, channel: &Channel) -> Result<Infallible, Failu
 /// Shows that the front runs, for as long as it awaits answers. The last pulse acknowledges the last receipts.
 pub async fn pulse(channel: &Channel) -> Result<Infallible, Failure> {
     loop {
-        channel.activity.until(|| channel.is_waiting()).await;
+        channel.has_begun_to_wait.until(|| channel.is_waiting()).await;
         sleep(PULSE).await;
         if channel.is_waiting() || channel.has_more_to_acknowledge() {
             channel.tell_taken(0);

@@ -22,7 +22,7 @@ pub use changes::{connect_to_watched_nodes, follow_presences, follow_routes};
 pub use destination::{moved, redirect, relay_for};
 pub use given_up::{HALF_CLOSE, STALE, gives_up_waiting, is_given_up};
 pub use relaying::{relay, submit_shared};
-pub use submit::{FULL_BATCH, note_batch_grown, submit};
+pub use submit::{FULL_BATCH, note_batch_grown, submit, way_out};
 
 pub fn start(front: &Rc<Front>) {
     spawn(bars::keep_up_to_date(front.clone()));

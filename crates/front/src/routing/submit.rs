@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use tenure_host::latest_reading;
 use tenure_orders::{Item, PartitionId, Work};
 
 use super::destination::remote_server;
@@ -39,16 +40,31 @@ pub fn way_for(front: &Front, partition: PartitionId) -> Option<Way> {
         None
     } else if front.placement.is_served_here(partition) {
         Some(Way::Here)
-    } else if front.has_unjudged_pause() {
-        None
     } else {
-        front.heat.has_passed_on.set(true);
-        let try_receiver = front.lanes.with(partition, |lane| lane.try_receiver);
-        front
-            .channels
-            .peer(remote_server(front, partition, try_receiver)?, &front.placement)
-            .map(Way::Through)
+        way_out(front, partition)
     }
+}
+
+/// For a partition that is not served here.
+#[inline]
+pub fn way_out(front: &Front, partition: PartitionId) -> Option<Way> {
+    // A channel looks again before it sends.
+    if front.had_unjudged_pause(latest_reading()) {
+        return None;
+    }
+    front.heat.has_passed_on.set(true);
+    let edition = front.placement.edition.get();
+    front.lanes.with(partition, |lane| {
+        if lane.edition == edition && matches!(&lane.way, Way::Through(channel) if channel.is_open()) {
+            return Some(lane.way.clone());
+        }
+        let node = remote_server(front, partition, lane.try_receiver)?;
+        let way = Way::Through(front.channels.peer(node, &front.placement)?);
+        if lane.way.is(&way) {
+            lane.edition = edition;
+        }
+        Some(way)
+    })
 }
 
 #[inline]

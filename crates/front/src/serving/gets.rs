@@ -1,7 +1,7 @@
 //! S28: taking a run of `GET`s as [brief reads](Get).
 //!
 //! What holds for the connection is looked at once for the run. A `GET` that might be redirected, refused, held or
-//! forwarded ends the run, and `commands::keyed` decides what becomes of it.
+//! shared ends the run, and `commands::keyed` decides what becomes of it.
 
 use std::rc::Rc;
 
@@ -30,8 +30,7 @@ pub(super) fn take(front: &Front, connection: &Rc<Connection>, most: usize) -> u
 
 #[inline]
 fn is_plain(connection: &Connection) -> bool {
-    connection.port != Port::Gateway
-        && connection.session.borrow().is_plain()
+    connection.session.borrow().is_plain()
         && connection.refusals.borrow().is_empty()
         && !connection.has(Quirk::PipelinesByNode)
         && !hooks::provoke("front: take a GET as any other request")
@@ -47,19 +46,26 @@ fn take_run(front: &Front, connection: &Rc<Connection>, most: usize) -> usize {
     let (session, protocol) = (connection.session_id, connection.session.borrow().protocol);
     let (is_routed, was_alone, first) = (connection.port == Port::Cluster, output.is_empty(), batch.len());
     let all = input.unparsed().expect("a GET is next");
-    let (mut rest, mut last_slot) = (all, 0);
+    let (mut rest, mut last_slot, mut count) = (all, 0, 0);
     for _ in 0..most {
         let Some((key, after)) = split_get(rest) else { break };
         let slot = key_slot(key);
         let partition = front.layout.partition_of(slot);
-        if !front.placement.is_served_here(partition) || is_routed && may_be_redirected(front, slot) {
-            break;
-        }
-        let Some(generation) = front.lanes.with(partition, |lane| lane.enter(&Way::Here)) else { break };
+        let way = if front.placement.is_served_here(partition) {
+            (!is_routed || !may_be_redirected(front, slot)).then_some(Way::Here)
+        } else {
+            let is_alone = output.is_empty() && after.is_empty();
+            let may_share = (is_alone || output.expected_bytes() > 0) && front.heat.is_hot(slot)
+                || front.heat.is_dominant(slot)
+                || has_relays(front, slot);
+            if is_routed || may_share { None } else { routing::way_out(front, partition) }
+        };
+        let entered = way.as_ref().and_then(|way| front.lanes.with(partition, |lane| lane.enter(way)));
+        let Some(generation) = entered else { break };
         let ticket = output.reserve(rest.len() - after.len(), true);
         overtaking.note_taken(ticket, slot, false, output.first_awaited());
         front.heat.count(slot, key, true);
-        batch.push(Item::Get(Recycled::with(|| Get {
+        let get = Recycled::with(|| Get {
             key: key_from(&rest[rest.len() - after.len() - Reply::BULK_END.len() - key.len()..], key.len()),
             session,
             generation,
@@ -73,10 +79,14 @@ fn take_run(front: &Front, connection: &Rc<Connection>, most: usize) -> usize {
                 serial: front.lanes.next_serial(),
                 timing,
             },
-        })));
-        (rest, last_slot) = (after, slot);
+        });
+        match way {
+            Some(Way::Through(channel)) => channel.send_get(get),
+            _ => batch.push(Item::Get(get)),
+        }
+        (rest, last_slot, count) = (after, slot, count + 1);
     }
-    let (count, bytes) = (batch.len() - first, all.len() - rest.len());
+    let (own, bytes) = (batch.len() - first, all.len() - rest.len());
     if count == 0 {
         return 0;
     }
@@ -93,11 +103,19 @@ fn take_run(front: &Front, connection: &Rc<Connection>, most: usize) -> usize {
         front.counters.cluster_requests.add_bytes(count);
         connection.follows_map.set(true);
     }
-    routing::note_batch_grown(front, &mut batch, first);
+    front.counters.forwarded.add_bytes(count - own);
+    if own > 0 {
+        routing::note_batch_grown(front, &mut batch, first);
+    }
     count
 }
 
 #[inline]
 fn may_be_redirected(front: &Front, slot: u16) -> bool {
-    !front.placement.routes().relays(slot).is_empty() || front.backend.node_beyond_split(slot).is_some()
+    has_relays(front, slot) || front.backend.node_beyond_split(slot).is_some()
+}
+
+#[inline]
+fn has_relays(front: &Front, slot: u16) -> bool {
+    !front.placement.routes().relays(slot).is_empty()
 }

@@ -42,6 +42,8 @@ impl Way {
 #[derive(Clone, Default)]
 pub struct Lane {
     pub way: Way,
+    /// Of the routes that are known to give that way.
+    pub edition: u64,
     pub in_flight: u32,
     pub generation: u32,
     pub closed: bool,

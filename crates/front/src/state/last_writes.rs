@@ -4,14 +4,15 @@
 //! write first, the lane keeps it ahead. If it takes a later one first, the hang-up had come by then. So the rule needs
 //! the order of events and no clock, and a client that only closes its sending half is seldom in its way.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell};
 
-use rustc_hash::FxHashMap;
 use tenure_host::{Instant, hooks, latest_reading, turn};
+use tenure_resp::SLOT_COUNT;
 
 use crate::client::{Connection, EVERY_SLOT, Port};
 
-#[derive(Clone, Copy)]
+/// In turn zero there was none.
+#[derive(Clone, Copy, Default)]
 struct Write {
     connection: u64,
     turn: u64,
@@ -20,9 +21,9 @@ struct Write {
 
 #[derive(Default)]
 pub struct LastWrites {
-    by_slot: RefCell<FxHashMap<u16, Write>>,
+    by_slot: OnceCell<Box<[Cell<Write>]>>,
     /// A flush writes even the slots in which it finds nothing.
-    flush: Cell<Option<Write>>,
+    flush: Cell<Write>,
 }
 
 impl LastWrites {
@@ -40,8 +41,8 @@ impl LastWrites {
         }
         let write = Write { connection: connection.id, turn: turn(), at: latest_reading() };
         match slot {
-            EVERY_SLOT => self.flush.set(Some(write)),
-            _ => _ = self.by_slot.borrow_mut().insert(slot, write),
+            EVERY_SLOT => self.flush.set(write),
+            _ => self.by_slot()[usize::from(slot)].set(write),
         }
     }
 
@@ -50,7 +51,11 @@ impl LastWrites {
     }
 
     fn by_others(&self, connection: &Connection, slot: u16) -> impl Iterator<Item = Write> {
-        let writes = [self.by_slot.borrow().get(&slot).copied(), self.flush.get()];
-        writes.into_iter().flatten().filter(|write| write.connection != connection.id)
+        let writes = self.by_slot().get(usize::from(slot)).into_iter().chain([&self.flush]).map(Cell::get);
+        writes.filter(|write| write.turn > 0 && write.connection != connection.id)
+    }
+
+    fn by_slot(&self) -> &[Cell<Write>] {
+        self.by_slot.get_or_init(|| vec![Cell::default(); SLOT_COUNT.into()].into())
     }
 }

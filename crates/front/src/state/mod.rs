@@ -140,15 +140,6 @@ impl Front {
         &self.placement.changed
     }
 
-    /// For a gateway's order, which does not pass through this front.
-    #[inline]
-    pub fn note_request(&self, order: &Order) {
-        self.heat.note_visit();
-        if order.work.key_count() > 0 && !order.work.is_keyless() {
-            self.heat.count(order.slot, order.work.key(0), !order.writes());
-        }
-    }
-
     pub fn has_clients(&self) -> bool {
         self.clients.count() > 0
     }

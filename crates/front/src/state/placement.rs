@@ -33,6 +33,8 @@ pub enum Presence {
 pub struct Placement {
     presences: RefCell<Vec<Presence>>,
     routes: RefCell<Rc<Routes>>,
+    /// Counts the routes that it has had.
+    pub edition: Cell<u64>,
     pub changed: Signal,
     /// A partition has come to be served here since the routes last changed.
     pub has_gained: Cell<bool>,
@@ -46,6 +48,7 @@ impl Placement {
         Placement {
             presences: RefCell::new(vec![Presence::Absent; partitions]),
             routes: RefCell::new(routes.into()),
+            edition: Cell::new(1),
             changed: Signal::default(),
             has_gained: Cell::new(false),
             changes: RefCell::new(vec![Changes::default(); partitions]),
@@ -93,6 +96,7 @@ impl Placement {
 
     pub fn follow(&self, new: Rc<Routes>, layout: Layout) {
         let old = self.routes.replace(new.clone());
+        self.edition.update(|edition| edition + 1);
         self.addresses.take();
         let (mut changes, now) = (self.changes.borrow_mut(), now());
         for (partition, changes) in (0..).zip(changes.iter_mut()) {

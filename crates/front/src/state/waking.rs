@@ -21,7 +21,12 @@ impl Front {
     /// While so, nothing is sent to another node. This one's own store looks at its authority anyway.
     #[inline]
     pub(crate) fn has_unjudged_pause(&self) -> bool {
-        self.clients.pauses.last(now()).is_some_and(|pause| pause.began != self.waking.judged_pause.get())
+        self.had_unjudged_pause(now())
+    }
+
+    #[inline]
+    pub(crate) fn had_unjudged_pause(&self, at: Instant) -> bool {
+        self.clients.pauses.last(at).is_some_and(|pause| pause.began != self.waking.judged_pause.get())
     }
 
     /// While so, all work is held.

@@ -78,7 +78,7 @@ fn writes_are_tried_twice_at_most_while_the_pool_is_down() {
         for mut wire in [(); 8].map(|()| Wire::connect(gateway.address())) {
             scope.spawn(move || {
                 let mut refused_after = || {
-                    let (began, replies) = (Instant::now(), wire.pipeline(&["INCR key"; 100]).unwrap());
+                    let (began, replies) = (Instant::now(), wire.pipeline(&["SET key 1"; 100]).unwrap());
                     assert!(replies.iter().all(|it| matches!(error_code(it), Some("TRYAGAIN" | "UNKNOWN"))));
                     began.elapsed()
                 };
