@@ -54,7 +54,8 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
     front.backend.doubt(partition);
     let mut held = Vec::with_capacity(stall.held.len());
     let is_drained = lanes.with(partition, |lane| lane.in_flight == 0);
-    let is_timed = is_drained || !front.config.is_gateway();
+    let is_out = lanes.with(partition, |lane| lane.outage == Duration::MAX);
+    let is_timed = is_drained || is_out || !front.config.is_gateway();
     if is_drained && front.config.is_gateway() {
         lanes.with(partition, |lane| excuse_slowness(lane, &mut stall.held, now));
     }
@@ -111,7 +112,8 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
         }
     });
     let scouts = if hooks::provoke("front: send one scout") { 1 } else { SCOUTS };
-    let rest = held.split_off(if lane.closed { scouts.min(held.len()) } else { held.len() });
+    // An owner that gives up takes seconds over each try, so there would be no time for a second.
+    let rest = held.split_off(if lane.closed && !is_out { scouts.min(held.len()) } else { held.len() });
     for operation in held {
         // One that is refused at once passes that on to those behind it.
         match inherited_refusal(&operation) {
@@ -137,7 +139,7 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
 /// not count the time that tries spend at owners that are merely slow, nor its own pauses.
 fn excuse_slowness(lane: &mut Lane, held: &mut Operations, now: Instant) {
     let before = std::mem::replace(&mut lane.looked_at, now);
-    let counted = (now - before).min(LONGEST_TRY.saturating_add(std::mem::take(&mut lane.outage)));
+    let counted = (now - before).min(LONGEST_TRY.saturating_add(lane.outage));
     for operation in held.iter_mut().filter(|_| !hooks::sabotaged("S44")) {
         let waited = operation.held_since.map_or(Duration::ZERO, |since| before - since) + counted;
         let since = Instant(now.0.saturating_sub(waited.as_nanos() as u64));

@@ -51,7 +51,7 @@ pub struct Lane {
     pub try_receiver: bool,
     /// When it last refused work that it had held for too long.
     pub timed_out_at: Option<Instant>,
-    /// When it was last found stalled with nothing in flight, and how much of the time since is known to be an outage.
+    /// When it was last found stalled with nothing in flight, and how much of its last try is known to have been an outage.
     pub looked_at: Instant,
     pub outage: Duration,
 }
