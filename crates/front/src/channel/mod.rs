@@ -1,6 +1,7 @@
 //! The front's end of a channel to another node's owner.
 
 pub mod numbers;
+mod pace;
 mod questions;
 mod reads;
 
@@ -9,12 +10,13 @@ use std::rc::Rc;
 
 use bytes::BytesMut;
 use slab::Slab;
-use tenure_host::{Instant, Signal, end_of_turn};
+use tenure_host::{Instant, Signal, end_of_turn, timeout};
 use tenure_orders::link::WINDOW_BYTES;
 use tenure_orders::wire::{self, Notice};
 use tenure_orders::{Answer, OPERATION_BYTES, PartitionId, Work};
 
 use self::numbers::Numbers;
+use self::pace::Pace;
 pub use self::questions::can_share;
 use self::questions::{Asked, Questions, topic};
 use self::reads::Reads;
@@ -24,6 +26,8 @@ use crate::operation::{BriefRead, Operation, Operations, Origin};
 
 /// A question has room for this many reads from the start.
 const FIRST_READERS: usize = 4;
+/// A packet costs little once this many orders share it.
+const FULL_BATCH: usize = 64;
 
 /// What waits for one answer.
 enum Waiter {
@@ -72,6 +76,7 @@ pub struct Channel {
     pub doubted: RefCell<Vec<(u32, Option<u64>)>>,
     /// Of the long answers that have come, and that the owner still counts against its window.
     pub untaken_bytes: Cell<usize>,
+    pub pace: Pace,
     has_more: Signal,
     pub has_begun_to_wait: Signal,
     /// Notified at the owner's first word, and when there is something new to take or to vouch for.
@@ -104,6 +109,7 @@ impl Channel {
             acknowledged: Cell::new(0),
             doubted: RefCell::default(),
             untaken_bytes: Cell::new(0),
+            pace: Pace::default(),
             has_more: Signal::default(),
             has_begun_to_wait: Signal::default(),
             activity: Signal::default(),
@@ -186,7 +192,7 @@ impl Channel {
     fn enqueue(&self, pending: &mut Slab<Pending>, waiter: Waiter) {
         let mut unsent = self.unsent.borrow_mut();
         unsent.push(pending.insert(Pending { waiter, has_left: false }) as u32);
-        if unsent.len() == 1 {
+        if matches!(unsent.len(), 1 | FULL_BATCH) {
             self.has_more.notify();
         }
         if pending.len() == 1 {
@@ -194,10 +200,17 @@ impl Channel {
         }
     }
 
-    /// Waits for something to send, and then for the end of the turn, so that all travels together. Gives the ids of orders.
+    /// Waits for something to send, for its [`Pace`], and then for the end of the turn, so that all travels together.
+    /// Gives the ids of orders.
     pub async fn next_batch(&self, batch: &mut Vec<u32>) {
-        self.has_more.until(|| !self.unsent.borrow().is_empty() || !self.notices.borrow().is_empty()).await;
+        let has = |orders| self.unsent.borrow().len() >= orders || !self.notices.borrow().is_empty();
+        self.has_more.until(|| has(1)).await;
+        let wait = self.pace.wait();
+        if !wait.is_zero() && self.pending.borrow().len() > self.unsent.borrow().len() {
+            timeout(wait, self.has_more.until(|| has(FULL_BATCH))).await;
+        }
         end_of_turn().await;
+        self.pace.note_batch();
         self.questions.borrow_mut().mark_sent();
         std::mem::swap(batch, &mut self.unsent.borrow_mut());
     }

@@ -44,6 +44,7 @@ pub async fn receive(
             ToFront::Answer { id, answer } => {
                 let spell_out = |get| spell_out(front, get);
                 channel.take_answered(id, answer, spell_out, |operation, answer| {
+                    channel.pace.note_answer(operation.timing.began());
                     if !matches!(answer, Answer::Reply(_)) {
                         note_return(front, node, operation.order.partition, &answer);
                     }
@@ -94,6 +95,7 @@ fn take_run(
     let Some(last) = places.last() else { return false };
     let all = Strip::from(reader.take(last.end));
     gets.iter_mut().zip(places).for_each(|(get, place)| get.reply = Some(all.part(place)));
+    channel.pace.note_answer(gets[gets.len() / 2].reader.timing.began());
     settle_gets(front, gets);
     true
 }
