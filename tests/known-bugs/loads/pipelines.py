@@ -22,6 +22,10 @@ OTHERS = (
     "DEL K|INCR K|APPEND K 1|SET K V NX|SET K V GET|SET K V EXAT 4000000000|SET K V PXAT 1|EXPIRETIME K|PERSIST K|GETDEL K|EXISTS K|"
     "STRLEN K|MGET K K|MSET K V K V|RENAME K K|COPY K K REPLACE|HSET K f V|HGET K f|RPUSH K V|LPOP K|ZADD K 1 V|ZCARD K|TYPE K"
 ).split("|")
+LARGE = (
+    "ZADD z MANY|ZADD z N N|ZREM z N N N|ZPOPMIN z F|ZPOPMAX z F|ZPOPMIN z|ZRANK z N|ZSCORE z N|ZCOUNT z N N|ZRANGE z F F REV|"
+    "ZRANGE z N N BYSCORE LIMIT F 9|RPUSH l MANY|LPOP l F|RPOP l F|LPOP l|LINDEX l N|LLEN l|HSET h MANY|HDEL h N N|HGET h N|HLEN h"
+).split("|")
 SCRIPT = "return redis.pcall(unpack(ARGV))"
 
 
@@ -34,6 +38,14 @@ def pipeline(rng, name, spans_slots):
         ways = [[("EVAL", SCRIPT, 1, f"{{{tag}}}", *line)], [("MULTI",), line, ("EXEC",)], [("PING",), line], [("GET",), line]]
         ways += [[(rng.choice(["MGET", "DEL"]), "absent", line[1])], [("SELECT", rng.choice([0, 0, 3]))]] * spans_slots
         yield from rng.choice(ways) if kinds and rng.random() < 0.2 else [line]
+
+
+def pipeline_on_large_collections(rng, name, _):
+    draws = {"N": (20_000, 1), "F": (60, 1), "MANY": (20_000, 400)}
+    for line in rng.choices(LARGE, k=rng.choice([1, 30])):
+        words = [rng.sample(range(draws[word][0]), draws[word][1]) if word in draws else [word] for word in line.split()]
+        command, key, *rest = itertools.chain(*words)
+        yield command, f"{key}{name}", *rest
 
 
 def gist(reply):
@@ -52,7 +64,8 @@ def case(lab, control):
         with Connection(address, 20) as ours, Connection(valkey) as theirs:
             name = next(names)
             while not crew.stopped.is_set():
-                lines = list(pipeline(rng, name, address != steady.address))
+                kind = rng.choice([pipeline] * 3 + [pipeline_on_large_collections])
+                lines = list(kind(rng, name, address != steady.address))
                 cut = rng.randrange(len(sent := encode(lines)))
                 ours.socket.sendall(sent[:cut])
                 wanted = theirs.pipeline(lines)
