@@ -107,7 +107,7 @@ fn the_manual_lists_every_command() {
         .filter(|command| !command.is_subcommand())
         .map(|command| command.name.to_uppercase())
     {
-        assert!(manual.contains(&format!("`{name}`")), "{name}");
+        assert!(["`", " "].iter().any(|end| manual.contains(&format!("`{name}{end}"))), "{name}");
     }
 }
 
