@@ -334,3 +334,17 @@ fn connections_are_closed_for_balance_only_if_a_worker_is_pressed() {
     fleet.bars = vec![Bars(u128::MAX); 2];
     assert!(peak_after(&fleet, [].into()) > 1.3 && peak_after(&fleet, [0].into()) < 1.1);
 }
+
+#[test]
+fn a_pressed_fleet_with_few_partitions_is_levelled_too() {
+    for (partitions, limit) in [(64, 1.09), (128, 1.06), (256, 1.05)] {
+        let mut fleet = Fleet::even(12, partitions);
+        let mut peak = || {
+            fleet.skew();
+            fleet.settle();
+            peak_after(&fleet, (0..12).collect())
+        };
+        let mean = (0..200).map(|_| peak()).sum::<f64>() / 200.0;
+        assert!(mean < limit, "{partitions} partitions: {mean}");
+    }
+}
