@@ -23,8 +23,9 @@ const STORM: usize = 256;
 const OVERLOADED: u64 = 128 << 10;
 /// Overload shows in a request that has waited this long, behind this many of its own connection. Clients that await their
 /// answers seldom have so many under way.
-const OVERLOADS: [(u64, u64); 2] = [(OVERLOADED, 128), (2 * LATE, 2 << 10)];
-/// The limit instead, while some deferred connection has a long backlog.
+const OVERLOADS: [(u64, u64); 3] = [(OVERLOADED, 128), (OVERLOADED / 2, 640), (2 * LATE, 2 << 10)];
+/// The limits instead, while some deferred connection has a long backlog.
+const UNDER_OVERLOAD: [(u64, u64); 2] = [(LATE, 0), (0, 2 << 10)];
 const LATE: u64 = 16 << 10;
 const LONG_BACKLOG_BYTES: u64 = 32 << 10;
 /// One part of this many keeps all the deferred going.
@@ -169,19 +170,21 @@ impl<T: Visited> Rotation<T> {
         standing.lap_began.get().map_or(0, |since| self.effort.get().saturating_sub(since))
     }
 
-    /// All fall behind together. So only a quarter are deferred in one lap, and none that is catching up.
+    /// All fall behind together. So only a quarter are deferred in one lap, and none that is light or catching up.
     #[inline]
     fn is_too_late(&self, standing: &Standing) -> bool {
         let (effort, lateness) = (self.effort.get(), self.lateness(standing));
-        let shows_overload = |&(wait, length): &_| lateness > wait && standing.spent.get() > length;
-        let is_too_late = lateness > LATE
-            && (effort < self.overloaded_until.get() || OVERLOADS.iter().any(shows_overload))
-            && lateness > standing.last_lap.get() / 8 * 7
-            && effort >= self.next_deferral.get()
-            && !self.is_light(standing);
+        if lateness <= LATE / 8 {
+            return false;
+        }
+        let limits = if effort < self.overloaded_until.get() { &UNDER_OVERLOAD[..] } else { &OVERLOADS };
+        let is_too_late =
+            limits.iter().any(|&(wait, length)| lateness > wait && standing.spent.get() >= length)
+                && lateness > standing.last_lap.get() / 8 * 7
+                && effort >= self.next_deferral.get()
+                && 4 * PARTS * standing.spent.get() >= self.usual_visit.get();
         if is_too_late {
-            self.next_deferral
-                .set(effort + 4 * lateness.min(OVERLOADED) / (self.round.borrow().len() as u64 + 8));
+            self.next_deferral.set(effort + 4 * standing.spent.get() * lateness.min(OVERLOADED) / lateness);
         }
         is_too_late
     }
