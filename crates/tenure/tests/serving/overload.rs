@@ -1,4 +1,5 @@
 mod bystanders;
+mod deferring;
 mod flight;
 
 use std::io::Write;

@@ -105,6 +105,11 @@ impl<T: Visited> Rotation<T> {
         }
     }
 
+    /// How many times a connection has been deferred.
+    pub fn deferrals(&self) -> u64 {
+        self.deferrals.get()
+    }
+
     /// For one that wants a visit, and is not waiting for one.
     #[inline]
     pub fn add(&self, connection: Rc<T>) {
