@@ -213,6 +213,10 @@ impl Connection {
         self.stream.borrow().as_ref().is_none_or(|stream| self.lateness.has_given_up(|| hung_up_at(stream)))
     }
 
+    pub fn finish_sending(&self) {
+        self.stream.borrow().iter().for_each(Stream::finish_sending);
+    }
+
     pub fn acknowledge(&self) {
         self.stream.borrow().iter().for_each(Stream::acknowledge);
     }

@@ -24,6 +24,8 @@ const LEAVERS_LONG_QUIET: Duration = Duration::from_secs(3);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(10);
 /// A leaver serves as usual meanwhile.
 const LEAVERS_PATIENCE: Duration = Duration::from_secs(5);
+/// How often it looks whether those have been sent.
+const LAST_REPLIES: Duration = Duration::from_millis(1);
 /// A request that meets a closed socket resets it, and its client may then drop the replies that it has not read...
 const LINGER: Duration = Duration::from_millis(100);
 /// ...but it reads this much in one go.
@@ -43,8 +45,12 @@ pub(super) fn go_on(front: &Rc<Front>, connection: &Rc<Connection>) {
     match connection.life() {
         Life::Considered(slot) => spawn(consider(front.clone(), connection.clone(), slot)),
         Life::Retiring(retirement) => look_for_end_of_burst(front, connection, retirement),
-        Life::Lingering if connection.owes_replies() => connection.set_timer(Timer::Retirement, LOOK),
-        Life::Lingering => connection.set_timer(Timer::Linger, LINGER),
+        Life::Lingering if connection.owes_replies() => connection.set_timer(Timer::Retirement, LAST_REPLIES),
+        Life::Lingering => {
+            // Whatever the client sends until it learns of the close is dropped.
+            connection.finish_sending();
+            connection.set_timer(Timer::Linger, LINGER)
+        }
         Life::Serving | Life::Ending | Life::Closed => {}
     }
     front.clients.want_write(connection);

@@ -158,3 +158,30 @@ fn a_node_does_not_redirect_an_unknown_library_to_itself() {
         }
     }
 }
+
+/// Whatever its client sends is dropped from then on, so it must not have to wait for the close to learn of it.
+#[test]
+fn a_connection_that_is_cut_short_ends_behind_its_last_reply() {
+    let mut cluster = Cluster::start(2, 1);
+    let (mut keys, mut wires, mut request) = (0.., Vec::new(), String::new());
+    eventually("a key is redirected", || {
+        request = format!("GET k{}", keys.next().unwrap());
+        wires = Vec::from([0; 20].map(|node| cluster.connect(node)));
+        wires.iter_mut().all(|wire| {
+            moved_to(&wire.pipeline(&["CLIENT SETINFO LIB-NAME redis-rs", &request]).unwrap()[1]).is_some()
+        })
+    });
+    cluster.fleet.terminate(NodeId::Compute(1)).unwrap();
+    assert!(cluster.fleet.wait_for_exit(NodeId::Compute(1)).unwrap().success());
+
+    // A socket that is wholly closed answers the first write with a reset. That may be any one of them, on a busy machine.
+    let ends_while_it_still_reads = |wire: &mut Wire| {
+        send(wire, &[&request]);
+        assert!(wire.is_closed());
+        (0..3).all(|_| {
+            thread::sleep(Duration::from_millis(5));
+            wire.stream.write_all(&encode(&["PING"])).is_ok()
+        })
+    };
+    assert!(wires.iter_mut().any(ends_while_it_still_reads));
+}
