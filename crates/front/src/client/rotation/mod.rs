@@ -1,7 +1,7 @@
 //! Whose requests are taken next. Nothing is refused, so each connection keeps its order (journal/overload.md).
 //!
 //! - M8: a connection that asks for a small part of what the others do waits for as small a part of a round.
-//! - M9: once requests have waited for very long, serving all alike would make every answer late. So connections that are
+//! - M9: once backlogs have lasted for seconds, serving all alike would make every answer late. So connections that are
 //!   behind are **deferred**. They share a sixteenth of the effort. Whatever else the others leave goes to one of them after
 //!   another, until it has caught up.
 //!
@@ -21,10 +21,12 @@ use tenure_host::{Signal, hooks, timeout};
 const STORM: usize = 256;
 /// About a third of a second.
 const OVERLOADED: u64 = 128 << 10;
-/// Overload shows in a request that has waited this long, behind this many of its own connection. Clients that await their
-/// answers seldom have so many under way.
+/// About five seconds. A backlog that ends sooner may be a pipeline, whose client has a time-out for all of it.
+const ENDLESS: u64 = 16 * OVERLOADED;
+/// One that lasts shows overload if a request has waited this long, behind this many of its own connection. Clients that keep
+/// a window full seldom have so many under way.
 const OVERLOADS: [(u64, u64); 3] = [(OVERLOADED, 128), (OVERLOADED / 2, 640), (2 * LATE, 2 << 10)];
-/// The limits instead, while some deferred connection has a long backlog.
+/// The limits for a connection that has shown that, while some deferred connection has a long backlog.
 const UNDER_OVERLOAD: [(u64, u64); 2] = [(LATE, 0), (0, 2 << 10)];
 const LATE: u64 = 16 << 10;
 const LONG_BACKLOG_BYTES: u64 = 32 << 10;
@@ -59,6 +61,9 @@ pub struct Standing {
     /// As a count of bytes. It is looked up only for a lap that is not soon over.
     lap_ends: Cell<Option<u64>>,
     last_lap: Cell<u64>,
+    /// It has had requests left ever since.
+    backlog_began: Cell<u64>,
+    has_shown_overload: Cell<bool>,
     /// Its place among the deferred.
     rank: Cell<Option<Rank>>,
     /// Since it was given that, or else in this lap.
@@ -114,7 +119,10 @@ impl<T: Visited> Rotation<T> {
     #[inline]
     pub fn add(&self, connection: Rc<T>) {
         let standing = connection.standing();
-        standing.lap_began.update(|since| since.or(Some(self.effort.get())));
+        if standing.lap_began.get().is_none() {
+            standing.lap_began.set(Some(self.effort.get()));
+            standing.backlog_began.set(self.effort.get());
+        }
         if let Some(rank) = standing.rank.get() {
             self.deferred.borrow_mut().insert(rank, connection);
         } else {
@@ -182,12 +190,14 @@ impl<T: Visited> Rotation<T> {
         if lateness <= LATE / 8 {
             return false;
         }
-        let limits = if effort < self.overloaded_until.get() { &UNDER_OVERLOAD[..] } else { &OVERLOADS };
-        let is_too_late =
-            limits.iter().any(|&(wait, length)| lateness > wait && standing.spent.get() >= length)
-                && lateness > standing.last_lap.get() / 8 * 7
-                && effort >= self.next_deferral.get()
-                && 4 * PARTS * standing.spent.get() >= self.usual_visit.get();
+        let is_past = |&(wait, length): &_| lateness > wait && standing.spent.get() >= length;
+        let shows_overload = effort > standing.backlog_began.get() + ENDLESS && OVERLOADS.iter().any(is_past);
+        standing.has_shown_overload.update(|has| has || shows_overload);
+        let is_watched = standing.has_shown_overload.get() && effort < self.overloaded_until.get();
+        let is_too_late = (shows_overload || is_watched && UNDER_OVERLOAD.iter().any(is_past))
+            && lateness > standing.last_lap.get() / 8 * 7
+            && effort >= self.next_deferral.get()
+            && 4 * PARTS * standing.spent.get() >= self.usual_visit.get();
         if is_too_late {
             self.next_deferral.set(effort + 4 * standing.spent.get() * lateness.min(OVERLOADED) / lateness);
         }

@@ -16,6 +16,7 @@ enum Habit {
     /// This share of the worker's capacity, whatever becomes of it.
     Sends(f64),
     KeepsUnanswered(usize),
+    AwaitsPipelinesOf(usize),
 }
 
 #[derive(Default)]
@@ -87,8 +88,13 @@ impl Worker {
                 Habit::Sends(share) => {
                     let due = ((self.time - began) as f64 * share) as u64;
                     sent.extend((client.count.replace(due)..due).map(|_| self.time));
+                    // It drops what does not fit in its queue.
+                    sent.truncate((2.0 * SECOND as f64 * share) as usize);
                 }
-                Habit::KeepsUnanswered(window) => sent.resize(window, self.time),
+                Habit::AwaitsPipelinesOf(_) if !sent.is_empty() => {}
+                Habit::KeepsUnanswered(window) | Habit::AwaitsPipelinesOf(window) => {
+                    sent.resize(window, self.time)
+                }
             }
             if !sent.is_empty() && !client.is_waiting.replace(true) {
                 self.rotation.add(client.clone());
@@ -128,14 +134,14 @@ fn under_overload_most_of_the_capacity_is_prompt_and_all_recover_afterwards() {
         [(14, 1.2, 0.8), (14, 2.0, 0.7), (100, 2.0, 0.8), (100, 4.0, 0.7), (1000, 2.0, 0.7)]
     {
         let mut worker = Worker::new(&[(clients, Habit::Sends(overload / clients as f64))]);
-        worker.run(10);
+        worker.run(20);
         worker.run(5);
         let prompt = worker.taken_within(SECOND / 10) as f64 / (5 * SECOND) as f64;
         assert!(prompt >= least, "{clients} clients at {overload} times the capacity: {prompt:.2}");
         assert!(worker.clients.iter().all(|(_, client)| !client.waits.borrow().is_empty()));
 
         worker.clients.iter_mut().for_each(|(habit, _)| *habit = Habit::Sends(0.2 / clients as f64));
-        worker.run(25 * (overload - 0.8) as u64 + 10);
+        worker.run(15);
         worker.run(1);
         assert!(worker.longest_wait(0..clients) < LATE);
     }
@@ -146,7 +152,7 @@ fn clients_that_await_their_answers_are_served_alike() {
     for (clients, window) in [(14, 512), (14, 5000), (1000, 64), (5000, 1)] {
         let mut worker = Worker::new(&[(clients, Habit::KeepsUnanswered(window))]);
         // Such a window looks like a backlog, and until all are deferred the first to be get little.
-        worker.run(if window > 2000 { 5 } else { 0 });
+        worker.run(if window > 2000 { 10 } else { 0 });
         worker.run(3);
         let (longest, round) =
             (worker.longest_wait(0..clients), clients as u64 * (window as u64 + SOCKET_EFFORT));
@@ -171,4 +177,12 @@ fn light_clients_do_not_shut_a_heavy_one_out() {
     let mut worker = Worker::new(&[(20, Habit::KeepsUnanswered(128)), (2000, Habit::KeepsUnanswered(1))]);
     worker.run(2);
     assert!(worker.longest_wait(0..20) < 2 * LATE, "{}", worker.longest_wait(0..20));
+}
+
+#[test]
+fn no_pipeline_is_deferred_that_would_be_answered_within_seconds() {
+    let mut worker =
+        Worker::new(&[(2, Habit::AwaitsPipelinesOf(10_000)), (150, Habit::AwaitsPipelinesOf(3000))]);
+    worker.run(20);
+    assert!(worker.rotation.deferrals() == 0 && worker.longest_wait(0..152) < 5 * SECOND);
 }
