@@ -32,7 +32,8 @@ async fn raw(node: &TestNode, replaces: u128) -> (Stream, u128) {
 fn request(verb: Verb, address: u64, length: u32, new: &[u8]) -> Vec<u8> {
     let request = Request {
         verb: (verb as u16).into(),
-        is_unhurried: 0.into(),
+        is_unhurried: 0,
+        is_awaited: 0,
         tag: 0.into(),
         address: address.into(),
         length: length.into(),

@@ -100,7 +100,8 @@ impl Link {
         Ok(Link(Rc::new(Handle { connection, greeting, name })))
     }
 
-    /// For a link that carries clients' requests: its frames will leave by the worker's [`Cadence`].
+    /// For a link that carries clients' requests: its frames will leave by the worker's [`Cadence`], and its
+    /// mutations are marked as awaited.
     pub fn keep_cadence(&self) {
         self.0.connection.keeps_cadence.set(true);
     }

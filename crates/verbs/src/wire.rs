@@ -39,7 +39,9 @@ pub enum Status {
 pub struct Request {
     pub verb: U16,
     /// Not zero if the client holds its frames and sleeps between them, so that the node need not poll either.
-    pub is_unhurried: U16,
+    pub is_unhurried: u8,
+    /// Not zero if requests wait for this link's mutations, so that their latency counts for more than the disk's bytes.
+    pub is_awaited: u8,
     /// Chosen by the client, and repeated in the reply.
     pub tag: U32,
     pub address: U64,

@@ -227,7 +227,8 @@ impl Requests<'_> {
     /// S1: a mutation never passes one of its own connection that is waiting.
     fn mutate(&self, request: &Request, message: &[u8]) {
         let mut deferred = self.deferred.borrow_mut();
-        let should_place = self.storage.should_place(request.new_bytes.get() as usize);
+        let should_place =
+            self.storage.should_place(request.new_bytes.get() as usize, request.is_awaited != 0);
         let place = |range| self.storage.place(&Mutation::new(range, operands(request, message).1));
         let placement = self.range(request).filter(|_| should_place).and_then(place);
         if placement.is_some() || !deferred.is_empty() || !self.offer(request, message, None) {

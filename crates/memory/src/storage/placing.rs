@@ -19,8 +19,10 @@ use super::superblock::{self, PLACING_VERSION};
 use super::{BLOCKS_PER_CHUNK, Image, Mutation, Storage, bit, chunk_range, chunks};
 use crate::{Area, BLOCK_BYTES, Disk, Error};
 
-/// Shorter mutations are mostly appends that a client waits for, and placing costs a second sync.
+/// A placement takes a request of the disk to itself, which a shorter mutation does not repay.
 const SHORTEST_BYTES: usize = 24 << 10;
+/// It also holds up its connection for a second sync. And appends are mostly replaced before they leave the journal.
+const SHORTEST_AWAITED_BYTES: usize = 96 << 10;
 /// Placements that share a sync.
 const SLICES_PER_GROUP: usize = 16;
 
@@ -32,8 +34,9 @@ pub struct Placing {
 
 impl Storage {
     /// Whether it pays to place so many bytes. A node whose trickle keeps up has time to write them twice.
-    pub fn should_place(&self, bytes: usize) -> bool {
-        bytes >= SHORTEST_BYTES.min(self.slice_bytes()) && self.is_trickle_behind()
+    pub fn should_place(&self, bytes: usize, is_awaited: bool) -> bool {
+        let shortest = if is_awaited { SHORTEST_AWAITED_BYTES } else { SHORTEST_BYTES };
+        bytes >= shortest.min(self.slice_bytes()) && self.is_trickle_behind()
             || hooks::provoke("memory: place a short mutation")
     }
 

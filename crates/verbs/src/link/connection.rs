@@ -167,7 +167,8 @@ impl Connection {
         let tag = self.slots.borrow_mut().insert(Slot::Waiting { read_bytes, waker: None }) as u32;
         let request = Request {
             verb: (verb as u16).into(),
-            is_unhurried: u16::from(tenure_host::is_taking_it_easy()).into(),
+            is_unhurried: tenure_host::is_taking_it_easy().into(),
+            is_awaited: self.keeps_cadence.get().into(),
             tag: tag.into(),
             address: address.into(),
             length: length.into(),
