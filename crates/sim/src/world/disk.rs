@@ -15,6 +15,8 @@ use super::{Step, World};
 const SECTOR_BYTES: usize = 512;
 const BATCH_HEADER_BYTES: usize = 56;
 const ARRAY_OFFSET: usize = 64 << 10;
+/// A drive that is this slow lets many commits overtake some writes of the image.
+const REORDERING_LATENCY: Duration = Duration::from_millis(3);
 const PLACED: usize = 1 << 31;
 
 /// The journal area and the image area.
@@ -148,7 +150,11 @@ impl Disk for Mounted {
     async fn write_unsynced(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
         let drive = &self.0;
         let _in_flight = drive.begin_write(area, extents);
-        drive.take_time().await;
+        let is_overtaken =
+            area == Area::Image && drive.latency >= REORDERING_LATENCY && drive.world.dice.one_in(8);
+        for _ in 0..if is_overtaken { 40 } else { 1 } {
+            drive.take_time().await;
+        }
         if !drive.world.is_running_thread_alive() {
             return std::future::pending().await;
         }
