@@ -126,6 +126,7 @@ def count(pid: int, name: str, dumps: Path, folder: Path) -> None:
 def main(tenure: str, folder: str, *cases: str) -> None:
     pool = ["--pool", ",".join(MEMORY_NODES)]
     compute = [tenure, "compute", *pool, "--listen", f"127.0.0.1:{PORT}", "--cache", "1640KiB"]
+    compute += ["--slowlog-threshold", "1h"]
     with ExitStack() as stack:
         scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=folder)))
         for address in MEMORY_NODES:
