@@ -104,7 +104,8 @@ def of_requests(profile: str) -> int:
     """The instructions of the tasks that requests pass through."""
     scheduler = "".join(re.findall(r"^fn=\S+::run_ready\n.*?\n\n", profile, re.MULTILINE | re.DOTALL))
     tasks = re.findall(r"^cfn=(.*)\ncalls=.*\n\S+ (\d+)", scheduler, re.MULTILINE)
-    return sum(int(cost) for task, cost in tasks if re.search(REQUEST_TASKS, task))
+    # A call that was under way when counting began has a negative cost, which is printed unsigned.
+    return sum(int(cost) for task, cost in tasks if re.search(REQUEST_TASKS, task) and int(cost) < 2**63)
 
 
 def count(pid: int, name: str, dumps: Path, folder: Path) -> None:

@@ -67,6 +67,7 @@ const SABOTAGES: &[&str] = &[
     "S21.refused",
     "S22",
     "S27",
+    "S28",
     "S23",
     "S24",
     "S25",

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+use tenure_host::hooks;
 use tenure_orders::Answer;
 
 use super::{charge, conclude, note_latency};
@@ -54,6 +55,7 @@ pub fn settle_gets(front: &Front, batch: &mut Vec<BriefRead>) {
 /// The operation that the read would have been.
 pub fn spell_out(front: &Front, get: BriefRead) -> Box<Operation> {
     let (order, Reader { connection, ticket, serial, timing }) = (get.spell_out(), get.into_inner().reader);
+    let serial = if hooks::sabotaged("S28") { front.lanes.next_serial() } else { serial };
     let mut operation = Operation::new(order, Origin::Client(connection, ticket), serial, timing);
     let requests = &front.clients.flight.requests;
     operation.charge = Some(requests.take(GET_BYTES));
