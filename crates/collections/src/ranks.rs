@@ -47,7 +47,19 @@ impl Collection<'_> {
 
     /// About how many keys there are from `start` to `end`. It reads no buffer.
     pub fn estimate(&self, map: Map, start: &[u8], end: &[u8]) -> Result<u64> {
-        let [start, end] = [start, end].map(|bytes| self.rough_rank(Key { map, bytes }));
+        let (tree, keys) = (self.tree(), [start, end].map(|bytes| Key { map, bytes }));
+        let Some(Root { mut height, mut link }) = tree.root()? else {
+            return Ok(self.head.block.rank(keys[1])?.saturating_sub(self.head.block.rank(keys[0])?) as u64);
+        };
+        while height > 0 {
+            let branch = tree.node(&link)?;
+            let child = child_for(&branch, keys[0], Direction::Up)?;
+            if child + 1 < branch.len() && branch.entry(child + 1)?.key < keys[1] {
+                break;
+            }
+            (height, link) = (height - 1, link_of(&branch, child)?);
+        }
+        let [start, end] = keys.map(|key| self.rough_rank(&link, height, key));
         Ok((end? - start?).max(0) as u64)
     }
 
@@ -107,22 +119,17 @@ impl Collection<'_> {
         Ok(nearest)
     }
 
-    /// Among all the maps, as if each leaf's buffer were spread evenly over it, and there were no others.
-    fn rough_rank(&self, key: Key<'_>) -> Result<i64> {
-        let (tree, mut rank) = (self.tree(), 0);
-        let Some(Root { height, mut link }) = tree.root()? else {
-            return Ok(self.head.block.rank(key)? as i64);
-        };
-        for _ in 0..height {
-            let branch = tree.node(&link)?;
-            let child = child_for(&branch, key, Direction::Up)?;
-            (rank, link) = (rank + count_in_first(&branch, child)?, link_of(&branch, child)?);
+    /// Among all the keys under a node, as if each leaf's buffer were spread evenly over it, and there were no others.
+    fn rough_rank(&self, link: &Link, height: u8, key: Key<'_>) -> Result<i64> {
+        let node = self.tree().node(link)?;
+        if height == 0 {
+            return Ok(node.rank(key)? as i64 * i64::from(link.count) / node.len() as i64);
         }
-        let leaf = tree.node(&link)?;
-        Ok(rank + leaf.rank(key)? as i64 * i64::from(link.count) / leaf.len() as i64)
+        let child = child_for(&node, key, Direction::Up)?;
+        Ok(count_in_first(&node, child)? + self.rough_rank(&link_of(&node, child)?, height - 1, key)?)
     }
 
-    /// The inverse.
+    /// The inverse, from the root.
     fn rough_key_at(&self, mut rank: i64) -> Result<Option<Key<'_>>> {
         let tree = self.tree();
         let (mut block, mut count) = (self.head.block, self.head.block.len() as i64);

@@ -1,6 +1,9 @@
 //! The sizes at which a collection is split and merged.
 
 use crate::block::Entry;
+use crate::link::Link;
+
+const SHORT_ENTRY_BYTES: u32 = 32;
 
 /// None of this is stored, and a collection that was written with one shape can be used with any other.
 #[derive(Clone, Copy, Debug)]
@@ -17,6 +20,7 @@ pub struct Shape {
     pub head_buffer_bytes: usize,
     /// A node's newest run is written again with the next changes, until it is about this long.
     pub run_bytes: usize,
+    pub short_entries_run_bytes: usize,
     pub leaf_bytes: usize,
     pub leaf_buffer_bytes: usize,
     /// The most children of a branch. At least 4.
@@ -39,6 +43,7 @@ impl Shape {
         short_replacement_bytes: 80,
         head_buffer_bytes: 320,
         run_bytes: 416,
+        short_entries_run_bytes: 960,
         leaf_bytes: 8 << 10,
         leaf_buffer_bytes: 5 << 10,
         fanout: 32,
@@ -56,6 +61,7 @@ impl Shape {
         short_replacement_bytes: 64,
         head_buffer_bytes: 40,
         run_bytes: 32,
+        short_entries_run_bytes: 32,
         leaf_bytes: 96,
         leaf_buffer_bytes: 64,
         fanout: 4,
@@ -85,6 +91,11 @@ impl Shape {
     pub(crate) fn is_long(&self, entry: Entry<'_>) -> bool {
         entry.value.len()
             > if entry.effect.was_present() { self.short_replacement_bytes } else { self.short_value_bytes }
+    }
+
+    /// Short entries are cheap to write, and so can afford to leave fewer pages for readers.
+    pub(crate) fn run_bytes_for(&self, link: &Link) -> usize {
+        self.run_bytes.max(if link.entry_bytes <= SHORT_ENTRY_BYTES { self.short_entries_run_bytes } else { 0 })
     }
 
     /// The capacity of a branch whose last merge reached this many children.

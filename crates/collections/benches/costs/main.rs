@@ -56,6 +56,7 @@ fn field<'a>(shape: &'a mut Shape, name: &str) -> &'a mut usize {
         "short_replacement_bytes" => &mut shape.short_replacement_bytes,
         "head_buffer_bytes" => &mut shape.head_buffer_bytes,
         "run_bytes" => &mut shape.run_bytes,
+        "short_entries_run_bytes" => &mut shape.short_entries_run_bytes,
         "many_entries" => &mut shape.many_entries,
         "leaf_bytes" => &mut shape.leaf_bytes,
         "leaf_buffer_bytes" => &mut shape.leaf_buffer_bytes,
