@@ -128,3 +128,24 @@ T9 keeps the growth under 1%. But each removal then makes a whole leaf garbage, 
 A snapshot gives heads and pages in hash order. The tool puts them together, verifies them, and saves entries, not pages. Saving pages would be quicker, but would tie every backup to this tree, and make `restore` trust a client's links and page numbers.
 
 A large collection is restored under a key that expires, and then renamed. A hidden key would not show in scans, but nothing would ever remove it if the tool were killed.
+
+## A second look at bytes and time
+
+Library alone, 30,000 members, bytes for a change:
+
+| | Move, 12-byte name | 36-byte | Field of 100 bytes |
+|---|---|---|---|
+| Before | 655 | 994 | 849 |
+| Head buffer 200, runs 200 | 613 | 966 | 856 |
+| Leaves buffer 8 KiB, for 13 to 23% more memory | 636 | 955 | 819 |
+| 768 bytes a child | 648 | 975 | 853 |
+| Every value over 80 bytes in its own page | 655 | 994 | 275 |
+| **Only one that replaces another** | 655 | 994 | 445 |
+
+No sizes bring long names under the aim, since a move writes the name three times on each of five levels. Giving every such value a page would make each item of a list or a stream a key of the index, though it is written only once.
+In a real cluster, an `HSET` of 100 bytes went from 1,148 bytes sent to 781, and one of 76 sends 980.
+
+- **A pop skipped hundreds of removed entries,** one by one. A cursor now adds up their effects and leaps. A queue's change went from 5.8 µs to between 2.6 and 3.9.
+- **A binary search without branches was slower:** a rank took 3.8 to 4.0 µs against 3.2. Its loads depend on each other, which the processor's guesses had hidden. Comparing one word and passing the last ten entries in turn gave 3.0.
+- **Runs of short entries are now 960 bytes.** A third fewer pages are read, and a `GEOADD` of a 12-byte name sends 896 bytes, not 821. Together with estimating a cell in one descent,
+  a node served 17,068 and 16,968 drivers' requests a second, 70% of them searches, against 14,972 and 15,437. Reading cells of 64 or 100 members rather than 32 gained nothing.

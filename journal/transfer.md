@@ -144,3 +144,24 @@ debug build, on the same kind of machine at a load average of about 100 from oth
 |---|---|---|---|
 | 10,000 | 0.1 s | 0.1 s | 1.1 s |
 | 1,000,000 | 10.4 s | 0.1 s, within 4 s of the first copy | 1.1 s |
+
+## Collections that do not fit in memory
+
+`import` took 3.5 GiB for a sorted set of five million: the parsed reply, a map of every entry, and the finished value. `check` held all the pages of up to 64 collections.
+
+| Option for `import` | Verdict |
+|---|---|
+| `ZSCAN` and its like, sent on as ordinary commands | The copy would be of no one instant, and a stream's groups cannot be read so |
+| `DUMP` | Needs a parser for every version of Valkey's format |
+| Read at one instant as before, but spool the reply, sort it in sheaves of 4 MiB, and merge those into parts | Chosen |
+
+Verification now keeps a stack of unread nodes, and needs the pages of 64 at a time.
+
+With five million members of each of the five types, 900 MB in all, one run each. Memory is the peak outside mapped files.
+
+| | `import` | `check` | `backup` | `export` |
+|---|---|---|---|---|
+| MiB | 23 | 23 | 55 | 69 |
+| Seconds | 60 | 3.7 | 5.4 | 47 |
+
+Backup and export still keep the place of every page of a partition in memory, and `check` its index.

@@ -136,8 +136,9 @@ impl<'a> Merger<'a, '_> {
         let newest = page.map(|page| Run::open(self.writer.tree.page(page)?)).transpose()?;
         // Runs are kept few by keeping them long, since a walk reads all.
         let bytes = link.buffered_bytes as usize + bytes_of(changes) / 2;
-        if let Some((page, run)) =
-            page.zip(newest).filter(|_| bytes < link.runs.len().saturating_mul(self.shape.run_bytes_for(link)))
+        if let Some((page, run)) = page
+            .zip(newest)
+            .filter(|_| bytes < link.runs.len().saturating_mul(self.shape.run_bytes_for(link)))
         {
             let longer = Run::encode(&combine([run.block()?], changes)?, run.older_directory()?);
             self.writer.replace(page, longer)?;

@@ -95,7 +95,11 @@ impl Shape {
 
     /// Short entries are cheap to write, and so can afford to leave fewer pages for readers.
     pub(crate) fn run_bytes_for(&self, link: &Link) -> usize {
-        self.run_bytes.max(if link.entry_bytes <= SHORT_ENTRY_BYTES { self.short_entries_run_bytes } else { 0 })
+        self.run_bytes.max(if link.entry_bytes <= SHORT_ENTRY_BYTES {
+            self.short_entries_run_bytes
+        } else {
+            0
+        })
     }
 
     /// The capacity of a branch whose last merge reached this many children.
