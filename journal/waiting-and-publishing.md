@@ -66,6 +66,6 @@ Drills that stop a gateway's clock ran a replaced function in 40 seeds of 40, an
 `tests/clients/check_queues.py` ran 100,800 BullMQ jobs and 3,830 Celery tasks through 19 events, and each ran once. Celery had passed its quick check before, but its first run with faults found three things:
 
 - **Its worker died at the first kill.** It puts unacknowledged tasks back with `WATCH`, which was refused because its client has a health check. A refusal strands those tasks, and a name that begins with `watch:` would abort its other transactions.
-  A user with `unguarded-watch` would do, but `redis://host/1` would then fail only in a deployment or a fault. So that client may watch in numbered databases. It could already with a password, which hides the check.
+  The first fix let that client watch in numbered databases. It was withdrawn: any other program with such a client could then lose updates silently. Celery gets a user with `unguarded-watch`, and the error says so.
 - Any node's failure restarted the worker, because it subscribes by a pattern. That pattern has no wildcard, so it now needs only its channel's partition.
 - A restart runs a task twice. Valkey does the same when `CLIENT KILL TYPE pubsub` breaks the subscription, so the check turns remote control off.

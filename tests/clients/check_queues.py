@@ -20,6 +20,8 @@ from check_gateway import events
 from cluster import COMPUTE_NODES, Cluster, dev_cluster, reserve_ports, wait_until
 from traffic import Send, through_driver
 
+# Celery puts tasks back with WATCH, on a client that cannot be named for that.
+USERS = "user default on nopass unguarded-watch ~* &* +@all"
 # With the jobs of one round.
 DRIVERS = {
     "BullMQ": (["node", "tests/clients/node/jobs.js"], 400),
@@ -84,7 +86,7 @@ def main() -> None:
         if arguments.tenure:
             directory = Path(stack.enter_context(TemporaryDirectory()))
             cluster = stack.enter_context(dev_cluster(arguments.tenure, reserve_ports(stack), directory))
-        address = cluster.gateway if cluster else arguments.address
+        address = cluster.start_gateway(stack, USERS) if cluster else arguments.address
         queues = [Jobs(name, through_driver(stack, *command, address), batch) for name, (command, batch) in DRIVERS.items()]
         let_all_go_on(queues)
         began, before = time.monotonic(), [jobs.done for jobs in queues]

@@ -75,6 +75,15 @@ class Cluster:
         wait_until("the forwarder has slots", lambda: self.listens(ANY_KEY) and self.has_slots(FORWARDER))
         return any_key
 
+    def start_gateway(self, stack: ExitStack, users: str) -> str:
+        """Returns the address of a further one, which takes a forwarder's any-key port and lasts as long as `stack`."""
+        address, file = f"127.0.0.1:{self.port + ANY_KEY}", self.directory / "users.acl"
+        file.write_text(users)
+        flags = ["--cluster", self.seed, "--listen", address, "--acl-file", str(file), "--log", "warn"]
+        stack.callback(stack.enter_context(subprocess.Popen([self.tenure, "gateway", *flags])).kill)
+        wait_until("the gateway listens", lambda: self.listens(ANY_KEY))
+        return address
+
     def listens(self, node: int) -> bool:
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", self.port + node)) == 0

@@ -137,8 +137,7 @@ impl Acquaintances {
     /// For a client that may not watch: what it is taken for, and how to avoid being mistaken for that.
     ///
     /// redis-rs reconnects unnoticed as a cluster client, and in RESP3. node-redis's cluster client routes a transaction
-    /// anew, and redis-py's health check reconnects. But Celery has that check, and a refusal would strand the tasks that it
-    /// puts back. It needs a numbered database, so it may watch there.
+    /// anew, and redis-py's health check reconnects.
     pub fn loser_of_watches(&self, connection: &Connection) -> Option<(&'static str, &'static str)> {
         let session = connection.session.borrow();
         let Session { library, library_version, greeting: Greeting { habit, has_name, .. }, .. } = &*session;
@@ -168,7 +167,7 @@ impl Acquaintances {
         } else if is(&[IOREDIS, "iovalkey", "glide"])
             || is(&["redis-rs"]) && (is_cluster || is_resp3)
             || is(&["node-redis"]) && is_cluster
-            || is(&["redis-py", "valkey-py"]) && *habit == Habit::ChecksHealth && !session.has_selected()
+            || is(&["redis-py", "valkey-py"]) && *habit == Habit::ChecksHealth
         {
             ("this client library, as it is set up,", "")
         } else {

@@ -23,7 +23,8 @@ use tenure_orders::{VERSION_BYTES, Work};
 
 const DANGER: &str = "drops a WATCH unnoticed when a node leaves or fails, and would lose updates";
 const REMEDY: &str = "watch with a client whose name, set in the library's options, begins with 'watch:'; \
-    or use SET with IFEQ, or a script (EVAL)";
+    or use SET with IFEQ, or a script (EVAL); or, for software that cannot be changed, such as Celery, give its user \
+    the rule unguarded-watch in --acl-file";
 const NO_WATCH: &str = "EXECABORT Transaction discarded because this connection has no watch, though its name begins \
     with 'watch:'; if the watch was lost with a connection, start again";
 const SEVERAL_WATCHES: &str = "EXECABORT Transaction discarded because it follows several WATCH commands, of which a \
