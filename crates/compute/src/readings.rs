@@ -18,8 +18,7 @@ pub fn read(node: &Node) -> Vec<Reading> {
     let [frames, verbs, bytes_in, bytes_out] = traffic;
     let (store, control, layout) = (node.owner.store.stats(), node.control.stats(), pool.layout());
     let unreachable = pool.members().into_iter().filter(|&member| pool.failure(member).is_some()).count();
-    let segments: u64 = pool.members().into_iter().filter(|&member| pool.is_active(member)).map(|member| u64::from(pool.segment_count(member))).sum();
-    let capacity = segments * u64::from(layout.segment_bytes) / u64::from(layout.copies);
+    let capacity = store.pool_capacity_bytes;
     let rows = [
         ("Clients", Gauge, "gateway_connections", node.gateways.connections.get() as u64, "Open connections of gateways"),
         ("Stats", Counter, "keyspace_hits", node.owner.lookups[1].get(), "Keys that reads found"),

@@ -94,6 +94,8 @@ pub enum Listening {
         kind: Kind,
         name: Option<Bytes>,
     },
+    /// Replies with the whole node's hits, misses and expired keys, and then its live bytes, its share of the pool and its keys.
+    Totals,
 }
 
 pub struct News {
@@ -177,6 +179,7 @@ impl Listening {
             Listening::Open { feed, topics, .. } => (0, feed, &topics[..]),
             Listening::Tune { feed, topics, .. } => (1, feed, &topics[..]),
             Listening::Close { feed } => (2, feed, &[][..]),
+            Listening::Totals => return output.put_u8(4),
             Listening::Count { kind, name } => {
                 output.put_slice(&[3, *kind as u8, name.is_some().into()]);
                 return output.put_slice(name.as_deref().unwrap_or_default());
@@ -216,6 +219,7 @@ impl Listening {
                 kind: Kind::take(&mut input)?,
                 name: (input.try_get_u8()? != 0).then(|| input.freeze()),
             },
+            4 => Listening::Totals,
             _ => return Err(Malformed),
         })
     }

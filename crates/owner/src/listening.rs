@@ -184,6 +184,15 @@ impl<N: Neighbour> Owner<N> {
                 board.close(feed);
                 feed
             }
+            Listening::Totals => {
+                let ([misses, hits], store) = (self.lookups.each_ref().map(Cell::get), self.store.stats());
+                let share = store.pool_capacity_bytes / u64::from(self.layout.partitions) * store.partitions;
+                let totals = [hits, misses, store.expired_keys, store.live_bytes, share, store.keys];
+                return Answer::Reply(self.scratch.encode(Protocol::Resp2, |reply| {
+                    reply.array(totals.len());
+                    totals.into_iter().for_each(|total| reply.integer(total as i64));
+                }));
+            }
             Listening::Count { kind, ref name } => {
                 let counts = board.count(kind, name.as_ref());
                 return Answer::Reply(self.scratch.encode(Protocol::Resp2, |reply| {

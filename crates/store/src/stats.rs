@@ -26,6 +26,7 @@ pub(crate) fn count(counter: &Cell<u64>, amount: usize) {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stats {
+    pub pool_capacity_bytes: u64,
     /// Reads that made no pool access of their own. This and the fields up to `segments_freed` are cumulative.
     pub cache_value_hits: u64,
     /// Reads that needed only the record.
@@ -101,7 +102,11 @@ impl<O: Operation> Store<O> {
             footprints.iter().map(|(_, footprint)| part(footprint) as u64).sum::<u64>()
         };
         let (pool_free_share, stranded_bytes) = shared.site.free_share_and_stranded_bytes();
+        let (pool, layout) = (&shared.pool, shared.pool.layout());
+        let active = pool.members().into_iter().filter(|&member| pool.is_active(member));
+        let segments: u64 = active.map(|member| u64::from(pool.segment_count(member))).sum();
         Stats {
+            pool_capacity_bytes: segments * u64::from(layout.segment_bytes) / u64::from(layout.copies),
             cache_value_hits: counters.value_hits(),
             cache_pointer_hits: counters.pointer_hits.get(),
             cache_misses: counters.misses.get(),

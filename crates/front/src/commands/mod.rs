@@ -21,6 +21,7 @@ mod server;
 mod session;
 mod spanning;
 mod subscribing;
+mod totals;
 mod transaction;
 mod watch;
 

@@ -11,6 +11,7 @@ use tenure_resp::{Limits, Reply, Request, parse_integer};
 
 use super::cluster::host_and_port;
 use super::common::{OK, Replied, encode, is, subcommand, unknown_subcommand};
+use super::totals;
 use crate::client::{Connection, Port};
 use crate::heat::Hottest;
 use crate::metrics;
@@ -123,6 +124,7 @@ fn report_settings(front: &Front, request: &Request, events: Events, reply: &mut
 pub async fn info(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
     let config = &front.config;
     let is_cluster = connection.port == Port::Cluster;
+    let has_map = is_cluster || config.is_gateway() && !connection.session.borrow().has_selected();
     let port =
         if config.is_gateway() { connection.ends.local.port() } else { host_and_port(&config.advertise).1 };
     let mut fields = vec![
@@ -130,20 +132,22 @@ pub async fn info(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
         ("Server", "server_name", "tenure".to_owned()),
         ("Server", "tenure_version", env!("CARGO_PKG_VERSION").to_owned()),
         ("Server", "redis_mode", if is_cluster { "cluster" } else { "standalone" }.to_owned()),
+        ("Server", "arch_bits", usize::BITS.to_string()),
         ("Server", "run_id", front.config.id.to_string()),
         ("Server", "pool_id", format!("{:032x}", front.layout.pool_id)),
         ("Server", "tcp_port", port.to_string()),
         ("Server", "threads", config.threads.to_string()),
         ("Server", "uptime_in_seconds", front.started.elapsed().as_secs().to_string()),
+        ("Memory", "maxmemory_policy", "noeviction".to_owned()),
         ("Persistence", "loading", "0".to_owned()),
         ("Replication", "role", "master".to_owned()),
         ("Replication", "connected_slaves", "0".to_owned()),
-        ("Cluster", "cluster_enabled", u8::from(connection.port != Port::AnyKey).to_string()),
+        ("Cluster", "cluster_enabled", u8::from(has_map).to_string()),
     ];
     let readings = metrics::read(front);
     fields.extend(readings.iter().map(|reading| (reading.section, reading.name, reading.value.to_string())));
     if let Some(keys) = readings.iter().find(|reading| reading.name == "checkpointed_keys") {
-        fields.push(("Keyspace", "db0", format!("keys={},expires=0,avg_ttl=0", keys.value)));
+        fields.push(("Keyspace", "db0", totals::keyspace(keys.value)));
     }
     let hottest = front.heat.hottest(HOTTEST_SHOWN);
     if let Some((slot, rate)) = hottest.slots.first() {
@@ -157,6 +161,11 @@ pub async fn info(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
         false => Vec::new(),
     };
     fields.extend(command_stats.iter().map(|(name, value)| ("Commandstats", name.as_str(), value.clone())));
+    if config.is_gateway()
+        && (wanted.is_empty() || wants(&["all", "default", "everything", "stats", "memory", "keyspace"]))
+    {
+        fields.extend(totals::fields(front).await);
+    }
     if wants(&["all", "default", "everything"]) {
         wanted.clear();
     }

@@ -1,6 +1,10 @@
 //! One front's counts of events, which `metrics` reads.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+
+use tenure_host::{Instant, Signal};
+use tenure_orders::NodeId;
 
 #[derive(Default)]
 pub struct Counter(Cell<u64>);
@@ -31,6 +35,7 @@ pub struct Counters {
     pub failed_logins: Counter,
     pub login_timeouts: Counter,
     pub denied_commands: Counter,
+    pub cluster: Totals,
     pub commands: Counter,
     pub request_bytes: Counter,
     pub reply_bytes: Counter,
@@ -43,4 +48,16 @@ pub struct Counters {
     pub returned: Counter,
     pub doubted_writes: Counter,
     pub shared_reads: Counter,
+}
+
+/// See `commands::totals`.
+#[derive(Default)]
+pub struct Totals {
+    pub asked_at: Cell<Option<Instant>>,
+    pub is_asking: Cell<bool>,
+    pub answered: Signal,
+    /// Each one's latest answer.
+    pub by_node: RefCell<BTreeMap<NodeId, [u64; 6]>>,
+    /// Sums of what the answers' counters have gained, so that they do not fall when a node leaves.
+    pub counts: Cell<[u64; 3]>,
 }
