@@ -1,6 +1,7 @@
 //! One spell in office.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -198,14 +199,15 @@ impl Term {
         }
         let has_gathered =
             self.fleet_changed_at.elapsed() >= GATHERING || self.gathering_since.elapsed() >= 5 * GATHERING;
-        // Clients are waiting for its keys.
-        let is_unreachable = |at| {
-            let owner = view.plan.placement(at).owner.and_then(|cell| workers.get(&cell));
-            owner.is_some_and(|owner| owner.state == State::Unreachable)
+        // Clients are waiting for their keys.
+        let cannot_wait = |cell: &CellId| {
+            workers[cell].state == State::Unreachable || self.assignments.is_struck(*cell, now())
         };
-        if has_gathered || workers.values().any(|worker| worker.state == State::Unreachable) {
+        let impatient = BTreeSet::from_iter(workers.keys().copied().filter(cannot_wait));
+        if has_gathered || !impatient.is_empty() {
             let turn = random_below(1 << 16) as usize;
-            let may_move = |at| is_reachable(at) && (has_gathered || is_unreachable(at));
+            let is_awaited = |at| view.plan.placement(at).owner.is_some_and(|cell| impatient.contains(&cell));
+            let may_move = |at| is_reachable(at) && (has_gathered || is_awaited(at));
             let begun =
                 self.assignments.order_moves(&self.fleet, &mut self.pace, room, may_move, turn, now());
             if let Some((reason, partitions)) = begun {

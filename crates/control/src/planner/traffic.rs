@@ -15,6 +15,7 @@ pub const IDLE_LOAD: f64 = 300.0;
 const LEAST_LOAD: f64 = IDLE_LOAD / 3.0;
 /// A worker's running means still show a spell of saturation for as long again as it lasted, up to this.
 const LONGEST_RECOVERY: Duration = Duration::from_secs(3);
+const SHIFT_AFTERMATH: Duration = Duration::from_secs(1);
 
 pub fn is_busy<'a>(reports: impl Iterator<Item = &'a Report> + Clone) -> bool {
     let total: f64 = reports.clone().map(|report| f64::from(report.requests_per_second)).sum();
@@ -71,8 +72,14 @@ impl Traffic {
         self.shifts.get(&cell).is_some_and(|&(count, _)| count != report.shifts)
     }
 
-    pub fn shifted_at(&self, cell: CellId) -> Option<Instant> {
-        self.shifts.get(&cell)?.1
+    /// If that was recent.
+    pub fn shifted_at(&self, cell: CellId, now: Instant) -> Option<Instant> {
+        self.shifts.get(&cell)?.1.filter(|&at| now < at + SHIFT_AFTERMATH)
+    }
+
+    /// Whether a shift has just left it pressed.
+    pub fn is_struck(&self, cell: CellId, now: Instant) -> bool {
+        self.pressed.contains(&cell) && self.shifted_at(cell, now).is_some()
     }
 
     /// Those of the short that have little left.

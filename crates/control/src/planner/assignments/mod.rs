@@ -210,6 +210,11 @@ impl Assignments {
             || reports.any(|(cell, report)| self.traffic.is_new_shift(cell, report))
     }
 
+    /// M10: a shift has just left it pressed, so its moves wait for neither a budget nor a group of joiners.
+    pub fn is_struck(&self, cell: CellId, now: Instant) -> bool {
+        self.traffic.is_struck(cell, now)
+    }
+
     /// Revises the goals.
     pub fn balance(&mut self, fleet: &Fleet, base_loads: &BTreeMap<CellId, f64>, now: Instant) {
         let receivers = fleet.receivers();
@@ -269,8 +274,7 @@ impl Assignments {
 
         let changed = || before.iter().zip(&after).filter(|(before, after)| before != after).map(|it| *it.0);
         let is_housing = changed().any(|spot| matches!(spot, Spot::Orphaned | Spot::Draining));
-        let shifted_at =
-            |bin: usize| self.traffic.shifted_at(receivers[bin]).filter(|&at| now < at + PERSISTENT);
+        let shifted_at = |bin: usize| self.traffic.shifted_at(receivers[bin], now);
         let relieved = changed()
             .filter_map(Spot::bin)
             .filter(|bin| short.contains(bin))
@@ -338,7 +342,9 @@ impl Assignments {
         pace.refill(waiting, now);
         let room = |cell| fleet.bin(cell).map_or(0, |_| room(cell).into());
         let is_leavers = |line: &Line| line.placement.owner.is_some_and(|owner| fleet.is_leaving(owner));
-        let admit = |line: &Line| pace.admit(line.load.into(), is_leavers(line));
+        let is_pressing =
+            |line: &Line| line.placement.owner.is_some_and(|owner| self.traffic.is_struck(owner, now));
+        let admit = |line: &Line| pace.admit(line.load.into(), is_leavers(line)) || is_pressing(line);
         let has_ordered = backlog.order(&mut self.lines, room, admit, turn, now);
         self.untold.take_if(|_| has_ordered).map(|reason| (reason, waiting))
     }

@@ -356,3 +356,22 @@ fn a_shift_is_followed_without_waiting_for_it_to_last() {
     assert!(!must_balance(&rig, then) && must_balance(&rig, then + AFTER_A_SHIFT));
     assert_ne!(rig.plan(&states), []);
 }
+
+#[test]
+fn a_worker_that_a_shift_has_left_pressed_waits_for_no_budget() {
+    let (mut rig, states) = (Rig::new(4), [Active; 4]);
+    rig.settle(&states);
+    rig.rooms.extend((0..4).map(|cell| (cell, 32)));
+    for shifts in [0, 1] {
+        let report = |cell| Report {
+            requests_per_second: 64_000,
+            other_rate: Rate::new(4000.0),
+            busiest: vec![(3, Rate::new(4000.0 + 40_000.0 * f32::from(shifts)))],
+            shifts,
+            effort: Effort::strained_if(cell == 0),
+            ..Report::new(worker(cell, Active).identity)
+        };
+        rig.assignments.note_loads((0..).zip(&Vec::from_iter((0..4).map(report))), rig.now);
+    }
+    assert!(rig.plan(&states).len() >= 6);
+}
