@@ -37,3 +37,25 @@ They are now about a fifth of the profile. Most of the rest is the kernel, the c
 ## Checking a search
 
 A place is a function of the driver and the write, in whole steps of a geohash, so `WITHHASH` names the write that a search saw. The first run called nearly every search wrong: the centre was sent with seven decimals, which is a centimetre off.
+
+## What makes the tail
+
+| Suspect | Finding |
+|---|---|
+| A merge in one slice | No. In 3 s of samples 0.33 ms apart, no merge spanned more than two, and no cleaning more than three |
+| The largest city's worker | Little. Twelve nodes were 58 to 76% busy |
+| Syncs | In part. In RAM a second's search p99 was 4.5 to 5.5 ms, and on the disk 8 to 28 |
+| Relays left over from loading | Probably the first second's 150 ms. [They are no longer named](hot-keys.md#fourteen-addresses-and-twelve-nodes) |
+| Cold pages after a move | Yes. A key's requests run in turn, so each leaf cost a round trip while the line grew |
+| CPU | Yes. At 10,000 requests a second a node spends about 65 µs on each, since it batches little. Collections are about two fifths of its work |
+
+| Option for cold pages | Verdict |
+|---|---|
+| The receiver loads them before the move | They change meanwhile, and S6 would discard them |
+| Try each waiting request, to learn what it will miss | Runs everything twice, and finds one level at a time |
+| Load by page number, in proportion to the line (T13) | Chosen |
+
+One node became two under 10,000 requests a second, with 100,000 drivers and a pool 0.5 ms away. The moved keys' p99 went from 36 ms to 5.8, and their longest wait from 70 to 29, in one run each.
+
+At the full rate on 16 cores, twelve nodes then had seconds of 7.2 to 9.5 ms on one host, and 6.0 to 30 on another. Six nodes now keep up, at 72 to 96% busy. The seconds of a doubling had 9 to 21 ms,
+and those of a kill and a freeze up to 264. No request failed. **The limit of 5 ms is still missed.**

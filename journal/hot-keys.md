@@ -111,3 +111,34 @@ a client with two addresses could be sent back and forth. A relay therefore redi
 
 Any read-only command of one key is now shared with identical ones, unless it chooses at random. It travels as itself, with no version, since its reply can change with time alone.
 A pipelined read joins only its connection's *last* request [for that slot](bugs/B188-shared-read-passes-script.md): joining an earlier one could show it an older state than the read between them had seen. The gain was not measured.
+
+## Fourteen addresses, and twelve nodes
+
+```
+tenure bench hot-key --keys 500k --overwrite 0 --compute 12 --sources 14 --threads 14 --hot-from 2s --duration 10s --events '7s kill 1 hot-owner'
+```
+
+Servers had 16 cores. Each row is one run, and the letters are different hosts, whose disks differ. Figures are the range of the seconds' `GET` p99 in ms, without the first hot second and that of the kill.
+
+| Clients | Build | Host | Before | All keys | Other keys |
+|---|---|---|---|---|---|
+| Multiplexed | As it was: 11 relays | A | 2.2 to 2.4 | 4.7 to 5.4 | 3.0 to 3.4 |
+| | Relays only at 85% busy, which the onset reached | C | 2.4 to 2.8 | 4.9 to 8.4 | 3.1 to 5.6 |
+| | And only after 0.7 s of that: none | D | 2.5 to 2.6 | 7.5 to 13 | 4.0 to 5.3 |
+| Pooled, 16 connections a client and node | As it was | A | 1.9 to 2.0 | 850 to 1,470 | 730 to 1,070 |
+| | With weights (S41) | B | 2.1 to 2.2 | 1,060 to 1,840 | 890 to 1,530 |
+| Pooled, 64 connections | With weights | C | 2.2 to 4.5 | 470 to 1,980 | 230 to 1,750 |
+| The same at 150,000 and 150,000 | With weights | D | 2.8 to 3.4 | 2.0 to 4.3 | 1.6 to 3.4 |
+
+**Weights.** Hashing gives some relay three or four of 14 addresses. Naming each address's relay in the plan would be exact, but reports and plans would grow with the clients.
+Halving a weight needs no new field. We never ran one load with and without it on one host, so its own gain is not measured. In the last run four halvings left every node under 63% busy.
+
+**We blamed the uneven spread for the whole collapse, and were wrong.** On host B no node was over 65% busy. Each client sends 15,000 requests a second to one relay, which 16 connections carry only at 1 ms each, and a write takes over 2.
+With 64 connections nine nodes were 79 to 97% busy. A relayed request costs about what any pooled one does, and the fleet's pooled capacity is about 470,000 with all twelve.
+
+**Doing without relays lost.** One node alone served 200,000 multiplexed at 66% busy, with a p99 of 3.0 to 3.4 ms on host B. So we expected that isolating the key would be better for it, and free for the others.
+It was neither (`experiments/later-relays.patch`). Other keys doubled their tail although they shared no connection or compute node with it, which points at the memory nodes. We did not find the cause.
+
+**Bulk loads got relays.** Filling one collection made its slot hot, and clients were redirected twice for nothing. Pipelined writes no longer count.
+
+Through six gateways, the one run was on a starved host, where the background alone failed. It says nothing.

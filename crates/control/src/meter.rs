@@ -188,8 +188,7 @@ impl Meter {
         let behind = micros_behind() - std::mem::replace(&mut self.behind_when_looked, micros_behind());
         let busy = micros_busy() - std::mem::replace(&mut self.busy_when_looked, micros_busy());
         let report = &mut *shared.heartbeat.report.borrow_mut();
-        let rates = busiest(latest, seconds);
-        let has_flared = note_flare(&rates, report);
+        let has_flared = note_flare(busiest(latest, seconds), report);
         let busy_percent = (busy as f32 / seconds / 1e4) as u8;
         let effort = Effort { limit: Limit::Processor, busy_percent, ..report.effort };
         let is_swamped =
@@ -198,7 +197,7 @@ impl Meter {
             shared.has_news.set(true);
         }
         if is_swamped {
-            (report.effort, report.busy_slots) = (effort, rates);
+            report.effort = effort;
         }
         self.is_swamped = is_swamped;
         is_due
@@ -299,13 +298,13 @@ fn is_mostly_one_hot_slot(report: &Report) -> bool {
 }
 
 /// `rates` are those of one tick. False, and no change, unless the busiest slot has flared up.
-fn note_flare(rates: &[(u16, u32)], report: &mut Report) -> bool {
+fn note_flare(rates: Vec<(u16, u32)>, report: &mut Report) -> bool {
     let Some(&(slot, rate)) = rates.first() else { return false };
     let reported = report.busy_slots.iter().find(|busy| busy.0 == slot).map_or(0, |busy| busy.1);
     let has_flared = f64::from(rate) >= LEAST_HOT_RATE && rate / FLARE >= reported;
     if has_flared {
         report.requests_per_second = report.requests_per_second.saturating_add(rate - reported);
-        report.busy_slots = rates.to_vec();
+        report.busy_slots = rates;
     }
     has_flared
 }
@@ -380,8 +379,8 @@ mod tests {
     fn a_flare_is_reported_once() {
         let mut report = Report::new(worker(0, State::Active).identity);
         (report.requests_per_second, report.busy_slots) = (20_000, vec![(5, 12_000)]);
-        assert!(!note_flare(&[(5, 40_000)], &mut report) && !note_flare(&[(6, 20_000)], &mut report));
-        assert!(note_flare(&[(6, 40_000)], &mut report) && !note_flare(&[(6, 90_000)], &mut report));
+        assert!(!note_flare(vec![(5, 40_000)], &mut report) && !note_flare(vec![(6, 20_000)], &mut report));
+        assert!(note_flare(vec![(6, 40_000)], &mut report) && !note_flare(vec![(6, 90_000)], &mut report));
         assert_eq!((report.requests_per_second, report.busy_slots), (60_000, vec![(6, 40_000)]));
     }
 

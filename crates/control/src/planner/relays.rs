@@ -18,10 +18,6 @@ const HOT: f64 = 1.25;
 /// It must stay so for [`WARMING`], unless it is this many times further above the mean still.
 const PLAINLY_HOT: f64 = 1.5;
 const WARMING: Duration = Duration::from_millis(350);
-/// An owner answers this many a second only if its clients pipeline. They gain least from relays and lose most, so it first
-/// has time to hand its other partitions over.
-const PIPELINED_RATE: f64 = 120_000.0;
-const UNBURDENING: Duration = Duration::from_millis(700);
 /// An owner has coped with a rate once it has served that for this long without strain...
 const COPED: Duration = Duration::from_secs(1);
 /// ...and is then taken to cope with this many times as much, unless it stays strained for as long. So the backlog after
@@ -51,7 +47,6 @@ struct HotSlot {
     hot_at: Instant,
     /// The most that its owner has coped with alone.
     coped_with: f64,
-    is_pipelined: bool,
     /// While it has no relays: whether its owner is strained, and since when that has been so.
     strain: (bool, Instant),
 }
@@ -202,15 +197,7 @@ impl HotSlot {
         let mut shedding = Shedding::default();
         shedding.halved.extend(relays.chunk_by(NodeId::eq).flat_map(|mentions| &mentions[1..]));
         relays.dedup();
-        HotSlot {
-            relays,
-            shedding,
-            rate: 0.0,
-            hot_at: now,
-            coped_with: 0.0,
-            is_pipelined: false,
-            strain: (false, now),
-        }
+        HotSlot { relays, shedding, rate: 0.0, hot_at: now, coped_with: 0.0, strain: (false, now) }
     }
 
     /// As [`Relays`] has them.
@@ -247,9 +234,7 @@ impl HotSlot {
         } else {
             // A lone owner reports what it can answer, and the demand may be any multiple of that.
             let is_hot = rate >= PLAINLY_HOT * HOT * mean || now - self.hot_at >= WARMING;
-            self.is_pipelined |= rate >= PIPELINED_RATE;
-            let is_early = self.is_pipelined && now - self.strain.1 < UNBURDENING;
-            (is_hot && self.strain.0 && !is_early).then_some(MOST_RELAYS)
+            (is_hot && self.strain.0).then_some(MOST_RELAYS)
         }
     }
 
@@ -341,7 +326,7 @@ mod tests {
     fn relays_come_at_once_and_go_when_the_slot_has_cooled() {
         let (mut hot, nodes) = (none(), Vec::from_iter(0..12));
         assert_eq!(relays_after(&mut hot, &nodes, 20_000, 0), []);
-        let relays = relays_after(&mut hot, &nodes, 100_000, 200);
+        let relays = relays_after(&mut hot, &nodes, 200_000, 200);
         assert_eq!(relays, Vec::from_iter(1..=11));
         assert_eq!(relays_after(&mut hot, &nodes, 150_000, 5000), relays);
         assert_eq!(relays_after(&mut hot, &nodes, 100, 6000), relays);
@@ -402,24 +387,8 @@ mod tests {
 
     #[test]
     fn the_owner_relays_only_when_the_others_are_too_few() {
-        let relays = |nodes: &[CellId]| {
-            let hot = &mut none();
-            [0, 700].map(|ms| relays_after(hot, nodes, 1_000_000, ms))[1].clone()
-        };
-        assert_eq!(relays(&[0, 1, 2]), [1, 2, 0]);
-        assert_eq!(relays(&[0, 1, 2, 3]), [1, 2, 3]);
-        assert_eq!(relays(&[0]), []);
-    }
-
-    #[test]
-    fn an_owner_of_pipelining_clients_gets_relays_only_if_it_stays_overrun() {
-        let nodes = Vec::from_iter(0..9);
-        for (stays_overrun, relays) in [(false, 0), (true, 8)] {
-            let mut hot = none();
-            for (rate, ms) in [(200_000, 0), (100_000, 300), (250_000, 600)] {
-                assert_eq!(relays_after(&mut hot, &nodes, rate, ms), []);
-            }
-            assert_eq!(relays_if(stays_overrun, &mut hot, &nodes, 200_000, 700).len(), relays);
-        }
+        assert_eq!(relays_after(&mut none(), &[0, 1, 2], 1_000_000, 0), [1, 2, 0]);
+        assert_eq!(relays_after(&mut none(), &[0, 1, 2, 3], 1_000_000, 0), [1, 2, 3]);
+        assert_eq!(relays_after(&mut none(), &[0], 1_000_000, 0), []);
     }
 }
