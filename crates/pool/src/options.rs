@@ -182,9 +182,14 @@ mod tests {
 
     #[test]
     fn partitions_and_segments_grow_with_the_pool() {
-        for (members, mebibytes, partitions, segment_kibibytes) in
-            [(1, 16, 4, 32), (4, 18, 16, 32), (4, 725, 256, 64), (4, 1024, 256, 128), (64, 65536, 16384, 128)]
-        {
+        for (members, mebibytes, partitions, segment_kibibytes) in [
+            (1, 16, 4, 32),
+            (4, 18, 16, 32),
+            (4, 400, 128, 64),
+            (4, 725, 128, 128),
+            (4, 2048, 256, 128),
+            (64, 65536, 16384, 128),
+        ] {
             let lay_out = async move {
                 Options { copies: 1, ..Options::default() }.lay_out(&vec![mebibytes << 20; members])
             };
