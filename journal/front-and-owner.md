@@ -43,4 +43,18 @@ Lines, with inline tests, at the split: `front` 8,897, `owner` 1,624, `orders` 1
 
 A first trial of 740 lines was the same front, with a backend that has no owner. In one run, 1.5 million pipelined `INCR`s went through 24 kills, freezes and leaves with no error. It became [the gateway](gateway.md).
 
-The courtesies to libraries are still there. Three of them know their library only by its greeting: blocking redis-rs, a renamed GLIDE and a nameless ioredis. The first has its default settings, so going by names alone would cost it errors.
+## Courtesies
+
+They are now one table of declared names (`client/quirks.rs`), and fingerprints are in one file (`client/greeting.rs`). Each of the 14 quirks was switched off in turn. Twelve failed a test. The other two now have tests that fail.
+
+We meant fingerprints only to refuse `WATCH`. A renamed GLIDE could do without, since every unknown name can have its map. But two clients declare too little with their default settings:
+
+| Client | By its name alone |
+|---|---|
+| iovalkey, and ioredis 5.4 | It has none. Its scans could again be empty with no error (B134), unless every nameless client got each key from every node |
+| Blocking redis-rs | It shares the asynchronous client's. Either its pipelines fail after a join (B77), or the other is never redirected |
+
+So the greeting completes those two names.
+
+**Little could be deleted,** because direct clients were to fare no worse, and so the timers stay. A search for repeated code found no two places that share their logic. Before this change the four crates had 18,020 lines, against 12,165 before the split.
+Files that serve only gateways, waiting, publishing, functions, databases and new commands had 3,518, which leaves 14,502. The front and the owner alone had 11,606 of those.

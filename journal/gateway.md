@@ -60,10 +60,12 @@ Neither Debian nor conda-forge has Envoy, so it was not timed.
 | Median of a lone `GET`, ms | 0.12, 0.14, 0.14 | 0.27, 0.29, 0.28 |
 | The same, direct | 0.20, 0.14, 0.13 | 0.14, 0.14, 0.14 |
 
-So the aim of 400,000 is not shown, and durable `SET`s are behind. On a busy machine with two nodes it carried 360,000 `GET`s at 1.85 µs each, of which 0.8 were the kernel's. Forwarding was not tuned further.
+So the aim of 400,000 is not shown, and durable `SET`s are behind. On a busy machine with two nodes it carried 360,000 `GET`s at 1.85 µs each, of which 0.8 were the kernel's.
+
+The same build on a quiet host, in one run, was ahead in all four: 570 thousand against 210, 64 against 48, 240 against 217, and 48 against 44. A lone `GET` took 0.095 ms, as it did directly. [Forwarding was then tuned](forwarding.md).
 
 On that starved machine an evening at a million a second through six gateways collapsed three times of three, with no refusal, and 0, 80 and 105 writes of unknown outcome. No direct run was made beside it.
-One run of pauses, kills and restarts there had about 3,100 errors, `UNKNOWN` among them, which were not traced. On four cores the same events, at 5,000 and 30,000 a second, were linearizable, and the second had errors only while the gateway itself was restarted.
+One run of pauses, kills and restarts there had about 3,100 errors, `UNKNOWN` among them. On four cores the same events, at 5,000 and 30,000 a second, were linearizable, and the second had errors only while the gateway itself was restarted.
 
 | One run each, on four busy cores | |
 |---|---|
@@ -73,3 +75,34 @@ One run of pauses, kills and restarts there had about 3,100 errors, `UNKNOWN` am
 | An idle node: alone, with 2,000 emulated channels, and with 200 followers too | 0.85%, 1.3% and 2.3%; 25, 41 and 43 MiB |
 | Six freezes in an idle fleet of three, without and with those channels | 0.24 to 0.77 s, and 0.32 to 0.73 s |
 | The scripts of B3, B22, B23, B56, B57, B75, B76 and B161, with `--gateway` | None showed its bug. In B3's the gateway takes the proxy's place, and B75's is the form with a slow link |
+
+After the tuning, the 204 events again gave no error, in 96,073 rounds, and a longest wait of 0.49 s. All 15 forms of those scripts showed nothing. Idle beside 96 nodes, it took 0.10% of a core and 16 MiB.
+
+## The collapse
+
+It was three things.
+
+- **Too few requests in flight.** The generator opens 14 connections to each node, but 14 in all to its gateways. With 896 requests under way, a million a second needs 0.9 ms for each, syncs included.
+- **A restart of the gateways themselves,** which is one of that run's events. When it was repeated, all its errors came within that restart, and it was linearizable.
+- **Holds that counted slowness.** The 3 s, and a repeat's 2.5 s, included time in a live owner's queue, the wait for a lane to drain, and the gateway's own pauses. So a request could be refused without one try at an heir that was ready.
+  Each try also sent all that was held. Now only an outage counts (S44), and 16 scouts go first.
+
+Overload alone gave no refusal on four cores. So we stopped every process at random, for 0.3 s on average and 55% of the time, during a short evening through two gateways:
+
+| | Thousands a second | `TRYAGAIN` | `UNKNOWN` | Time-outs at 5 s |
+|---|---|---|---|---|
+| Before | 11.7, 2.4, 2.7 | 6,291, 15,120, 12,286 | 89, 339, 212 | 576, 4,352, 768 |
+| After | 13.4, 9.5, 3.1 | 0, 0, 0 | 0, 0, 0 | 4,288, 21,504, 10,240 |
+| Direct clients, one run | 41 | 959 | 0 | 64, and 4,480 requests on closed connections |
+
+**So refusals became waits,** and in such a fleet more of those pass a client's time-out, after which most libraries resend. A direct client does better because each of its connections waits for only one node. With pauses of 0.1 s a third of the time, even the old build gave no error.
+
+What we got wrong:
+
+- We blamed S22, since a doubted write holds its key for a round trip to a starved gateway. Switching it off changed nothing: 17.9 thousand against 17.5.
+- The first version counted only 1.2 s of a try that an owner gave up. An outside check found that a write then waited 8.8 s with the pool down. Such a try now counts in full, and is followed by no scouts.
+
+## Direct clients in a rolling restart of two nodes
+
+Every slot must come back to the node that redirected it, so its connections are closed. Nothing that a client sends shows that it has seen a redirect, so serving the slot again would rest order on a timer.
+We left it, and the known issues say so. A gateway has no such case.

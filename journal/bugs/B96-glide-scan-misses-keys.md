@@ -13,4 +13,5 @@
   A client that is mistaken for it loses `WATCH`, and an extra hop for slot 0.
 - **In RESP2** only its maps were right: a request for slot 0 was redirected, which took that slot from the lister. That `PING` now counts in RESP2 too, for slot 0 alone and not for `WATCH`.
   The redirect was shown with its bytes. The library itself missed no key in twelve rounds with a read of slot 0 in mid-scan, before the fix or after.
+- **Later,** every unknown name was given that map, so the greeting no longer matters here.
 - **Test.** `serving::scanning::a_library_that_scans_by_slots_is_sent_to_whichever_node_lists_and_is_served_there`, which fails without each of the fixes.
