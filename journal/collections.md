@@ -149,3 +149,6 @@ In a real cluster, an `HSET` of 100 bytes went from 1,148 bytes sent to 781, and
 - **A binary search without branches was slower:** a rank took 3.8 to 4.0 µs against 3.2. Its loads depend on each other, which the processor's guesses had hidden. Comparing one word and passing the last ten entries in turn gave 3.0.
 - **Runs of short entries are now 960 bytes.** A third fewer pages are read, and a `GEOADD` of a 12-byte name sends 896 bytes, not 821. Together with estimating a cell in one descent,
   a node served 17,068 and 16,968 drivers' requests a second, 70% of them searches, against 14,972 and 15,437. Reading cells of 64 or 100 members rather than 32 gained nothing.
+
+At 10,000 members the worst ratios to Valkey's CPU went from 9.4 to 6.4 for `ZRANK`, 8.5 to 3.6 for `LRANGE`, 6.2 to 3.0 for `SRANDMEMBER`, and 5.9 to 3.3 for a queue. That is one run each, and the machine was busier
+during the second, in which Valkey took up to half as long again. So only the last three are clear gains. A rank still reads every run on its path.
