@@ -77,6 +77,7 @@ One run of pauses, kills and restarts there had about 3,100 errors, `UNKNOWN` am
 | The scripts of B3, B22, B23, B56, B57, B75, B76 and B161, with `--gateway` | None showed its bug. In B3's the gateway takes the proxy's place, and B75's is the form with a slow link |
 
 After the tuning, the 204 events again gave no error, in 96,073 rounds, and a longest wait of 0.49 s. All 15 forms of those scripts showed nothing. Idle beside 96 nodes, it took 0.10% of a core and 16 MiB.
+An idle node took 0.88% alone, and 1.44% with 2,000 emulated channels. Six freezes cost 0.31 to 1.18 s without those, and 0.22 to 0.72 s with them, on a machine that was three times overloaded.
 
 ## The collapse
 
