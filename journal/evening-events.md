@@ -37,6 +37,6 @@ With real processes, the shrink's longest wait was under 80 ms in the two evenin
 
 ## Not explained
 
-- In both of those runs all nodes stalled for 0.15 to 0.2 s at second 32, three seconds after the frozen node woke.
+- In both of those runs all nodes stalled for 0.15 to 0.2 s at second 32, three seconds after the frozen node woke. [The second hottest key moves then](following-the-load.md).
 - That node gets most of its share back only 5 s after it wakes, before M6 too. Probably its one long pause counts as lateness until then.
 - 96 nodes becoming 24 at 200,000 a second failed no request in two runs, but waited 1.2 and 2.5 s. Those waits were there before any node left: the memory nodes are short of CPU ([B123](bugs/B123-shrinking-waits-longer.md)).

@@ -20,4 +20,4 @@ At twice its capacity a node makes everybody wait. `TRYAGAIN` for the surplus lo
 - Cluster clients try again, about a dozen times in a second, and most of a request's cost is its socket calls. The refusals would take the capacity that they were to save.
 - The queue is in the client, which sends its oldest request first.
 
-It would need a refusal that clients do not retry and that bars no slot, which is safe only for reads.
+It would need a refusal that clients do not retry and that bars no slot, which is safe only for reads. [What was built instead](overload.md).

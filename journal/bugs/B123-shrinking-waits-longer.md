@@ -40,3 +40,10 @@ B49's windows and B51's connections were the first guesses. No traced node misse
 
 - Nodes pass in and out of the planner's list of late ones, and each change withdraws their moves: up to 50 in a run.
 - Now and then a receiver is given a partition, runs out of time to append its last batch again, and has to take it over from itself.
+
+## Who gets the cores
+
+Two later runs with a million keys, on 16 cores, failed no request and waited up to 4.0 and 6.3 s. The second's host withheld much CPU time, and its longest wait came before any node left.
+While waits were longest, the kernel gave the compute nodes 12 to 13 cores. The four memory nodes ran for 1.6 to 2.1 cores' worth, and waited for about 3. In the first run they had been getting 3.9 while loading.
+
+With 40 nodes on three cores, `nice 10` for the compute nodes took the memory nodes from 0.5 of a core to 0.9. Waits were too short there to show a gain. It was not made the default, since compute nodes would then yield to any other program too.
