@@ -49,6 +49,7 @@ Read these first, in order.
 | [standing-orders](standing-orders.md) | Repair that outlives its command, and losses that are declared with nobody awake |
 | [hidden-keys](hidden-keys.md) | A second namespace in the index |
 | [cycles-at-once](cycles-at-once.md) | What limits pure writes, once the disk does not |
+| [steady-cleaning](steady-cleaning.md) | The pace of cleaning, and the size of partitions |
 | [folding](folding.md) | Folding: losing a zone, and writing on |
 | [large-machines](large-machines.md) | Several members on one machine |
 | [near-copies](near-copies.md) | Reading in one's own zone |
@@ -79,6 +80,7 @@ Read these first, in order.
 | [holding-frames](holding-frames.md) | Holding frames for a common tick |
 | [storms](storms.md) | Storms of reconnections, and overload |
 | [turns-and-lone-reads](turns-and-lone-reads.md) | Longer turns, and reads without lines |
+| [brief-reads](brief-reads.md) | Taking `GET`s in runs; what a hit, a load and a `SET` cost |
 
 ## The fleet
 
@@ -96,6 +98,8 @@ Read these first, in order.
 | [hot-keys](hot-keys.md) | Relays that ask, or copies that are invalidated |
 | [whom-a-connection-reaches](whom-a-connection-reaches.md) | Proving pool and node, two nodes under one address, and sharing out descriptors |
 | [scale](scale.md) | What 400 million keys and 1,000 nodes needed |
+| [separate-machines](separate-machines.md) | Why Valkey is ahead on separate machines |
+| [limits-of-the-fleet](limits-of-the-fleet.md) | What limits twelve nodes on one machine |
 | [standing-still](standing-still.md) | When partitions move |
 | [receivers-set-the-pace](receivers-set-the-pace.md) | Who starts a move, and stopping for one commit |
 | [evening-events](evening-events.md) | What makes the evening late |
@@ -125,8 +129,10 @@ Read these first, in order.
 | [transfer](transfer.md) | Backup, restore and import as ordinary clients; one instant for each slot; following a live source |
 | [export](export.md) | A way out: export, and the feed that it follows |
 | [gateway](gateway.md) | The gateway |
+| [forwarding](forwarding.md) | What a forwarded request costs, and the pacing of batches |
 | [nodes-that-fail-together](nodes-that-fail-together.md) | Nodes that fail together |
 | [waiting-and-publishing](waiting-and-publishing.md) | Waiting, publishing, and what else applications need |
+| [users](users.md) | Users and their rights |
 
 ## Testing
 
