@@ -46,4 +46,5 @@ B49's windows and B51's connections were the first guesses. No traced node misse
 Two later runs with a million keys, on 16 cores, failed no request and waited up to 4.0 and 6.3 s. The second's host withheld much CPU time, and its longest wait came before any node left.
 While waits were longest, the kernel gave the compute nodes 12 to 13 cores. The four memory nodes ran for 1.6 to 2.1 cores' worth, and waited for about 3. In the first run they had been getting 3.9 while loading.
 
-With 40 nodes on three cores, `nice 10` for the compute nodes took the memory nodes from 0.5 of a core to 0.9. Waits were too short there to show a gain. It was not made the default, since compute nodes would then yield to any other program too.
+With 40 nodes on three cores, `nice 10` for the compute nodes took the memory nodes from 0.5 of a core to 0.9. Waits were too short there to show a gain.
+At full count, one run with it waited 2.0 s and one without 3.7 s, but the host withheld twice as much from the latter. It was not made the default, since compute nodes would then yield to any other program too.
