@@ -47,6 +47,14 @@ On the faster host the median at 150,000 pooled requests a second was 0.58 ms.
 
 One gateway before those 16 nodes carried 319,000 multiplexed requests a second before all this, and 409,000 and 465,000 after, on three different hosts.
 
+| `scripts/measure-gateway.sh` afterwards, one run, in thousands a second | Gateway | twemproxy |
+|---|---|---|
+| `GET`, multiplexed and pooled | 998, 64 | 222, 47 |
+| `SET`, multiplexed and pooled | 299, 53 | 218, 48 |
+| Median of a lone `GET`, which took 0.087 ms directly | 0.095 ms | 0.215 ms |
+
+One evening at 700,000 a second through six gateways, with 168 connections, was linearizable, with no refusal and no write of unknown outcome. All ten of its windows were late: a second's `GET` p99 was mostly 4 to 20 ms.
+
 ## What is left
 
 - Copying replies out of the channel's buffer, so that it stays in the processor's cache, gained nothing that we could see in two noisy runs. They are sent from where they arrive.
