@@ -3,7 +3,7 @@
 ## The problem
 
 No job queue ran. BullMQ's scripts use keys that they do not declare, and it blocks. Celery also publishes, and names keys of many slots in one transaction.
-The options below were weighed on paper, and only those in bold were built. **None of it has been timed yet**, nor has its cost to `GET` and `SET`.
+The options below were weighed on paper, and only those in bold were built. Their cost to `GET` and `SET` has not been timed.
 
 ## Undeclared keys
 
@@ -69,3 +69,20 @@ Drills that stop a gateway's clock ran a replaced function in 40 seeds of 40, an
   The first fix let that client watch in numbered databases. It was withdrawn: any other program with such a client could then lose updates silently. Celery gets a user with `unguarded-watch`, and the error says so.
 - Any node's failure restarted the worker, because it subscribes by a pattern. That pattern has no wildcard, so it now needs only its channel's partition.
 - A restart runs a task twice. Valkey does the same when `CLIENT KILL TYPE pubsub` breaks the subscription, so the check turns remote control off.
+
+## Timings
+
+`tenure bench delivery` on 32 cores, through gateways, while four nodes became eight. Each figure is one run of 4 to 9 s, as p50 and p99 in ms.
+Valkey is four servers with `appendfsync always`, one copy and no doubling.
+
+| | Quiet host | Starved host | Valkey, starved host |
+|---|---|---|---|
+| 50,000 `SPUBLISH` a second | 1.6, 3.7 | 5.7, 16.5 | 0.6, 1.7 |
+| 100,000 `XADD` | 2.8, 6.9 | 13.1, **45.1** | 2.4, 5.4 |
+| 100,000 `RPUSH` | 2.4, 5.6 | 6.7, 18.7 | 2.6, 6.4 |
+| An export of 100,000 `SET` to Valkey | | 133, 223 | |
+
+The starved run suggested that a stream gets costlier as it grows. A local profile had no hot spot, and the quiet run met the limit of 20 ms.
+
+BullMQ ran about 750 jobs a second, against 2,100 and 2,300 on one such Valkey. Celery ran 17 and 21, against 37 and 40. Those had a debug build, with the whole cluster and its clients on four busy cores.
+The gap has not been traced.
