@@ -64,7 +64,19 @@ One compute thread, four memory nodes in tmpfs with one emptied, and debug build
 The short repairs end while the rate is still rising. The other load set the p99 here, which hides a cycle's bursts. On a quiet machine the rate should settle lower, and that has not been measured. Nor are writes' waits an input.
 
 At half of one thread's greatest rate, 78,000 requests a second, in a pool of 4 GiB, the rate passed 60 MiB/s after 8 s and reached 73. `GET` p99 went from 10.5 to 21.6 ms, which is more than the 1.5 times that the pace aims at.
-That is one run on the same busy machine, and no pool of 20 GiB has been timed. By arithmetic, a machine of 512 GiB holds 273 GiB at the rule for zones, so 15 minutes takes eight threads at 40 MiB/s.
+That is one run on the same busy machine.
+
+### A pool of 21 GiB
+
+One run on a quiet machine with one disk: six memory nodes at the rule for zones, three compute threads, and 240,000 requests a second. One node was killed.
+Its 1,811 MiB were restored in 25 s, with no failed request or wrong answer. Two threads had nearly all of the work. The faster passed 40 MiB/s after 7 s, and then kept between 43 and 84.
+
+`GET` p99 was 10 to 33 ms meanwhile, against 4 to 8 afterwards, so **the aim of 1.5 times was missed**. The load began 2 s after the kill, and its first six seconds had waits of 1 to 3 s, which were not traced. The pace took those as usual, and so hardly restrained anything.
+
+By arithmetic, a machine of 512 GiB holds 273 GiB at that rule. So 15 minutes takes eight threads at 40 MiB/s, among those that own its partitions.
+
+By reading, the pace misses two things. Reads on a shared connection wait behind appends, which are no input. And the reading of every copy runs beside the copying, whatever that costs.
+`experiments/repair-by-appends.patch` changes both. It passed the tests of repair, but has not been timed.
 
 ## What failed
 

@@ -66,4 +66,6 @@ Now each victim is judged by the headroom that would follow if every partition d
 | **Half the band, and that bar** | 3.7% | 0 | 2.06 to 2.19 |
 | A third of the band, and that bar | 3% | 0, but 4% of claims lost a race | 2.04 |
 
+That is after a lap of the pool. In the first seven seconds of overwrites, twelve nodes sent 5,450 bytes for each put both before and after all these changes, and took 184,000 and 196,000 a second, in one run each with the disk at its limit.
+
 With the estimate corrected, half as many headers are read. Ignoring age cost 2.25 against 2.19 on uniform keys and 2.08 against 1.94 on Zipf. Weighing it more, or changing the interval by half, gained nothing.
