@@ -22,6 +22,8 @@
 - **Keys that a request does not name.** Once scripts could use undeclared keys, S22 missed them: a late script undid a newer `SET`, and a late `SET` a newer script.
   Orders now leave marks for their keys, slots and partition (`owner/src/marks.rs`). A script counts as all of its slot, and a scan as all of its partition. `SORT` and `GEORADIUS` name what they store.
   - Marks alone were not enough. The store let another connection's write pass a script that had not yet reached the key, which needs no forwarding. So a slot's writes now wait behind a waiting script that may write (S33).
-    The price is that such scripts of one slot load their keys one after another. Refusing the script instead would need its front's word in the middle of its run.
+    Such scripts then loaded their keys one after another: 64 clients on cold keys of one slot fell from 36,000 a second to 14,000, and with pipelines from 49,000 to 22,000.
+    So the next 32 now load their declared keys while they wait, which gave 34,000 and 70,000 (one run each). Undeclared cold keys still take turns, at about 6,000 a second.
+    Refusing the script instead would need its front's word in the middle of its run.
   - A flush passed both a doubted write and one that was being saved, since it deletes only what it lists. A scan now waits for both.
   - The three tests in `given_up::unnamed_keys` fail without the fix.

@@ -344,7 +344,10 @@ impl<O: Operation> Ownership<O> {
         let overtakes = hooks::sabotaged("S6.load") && job.access == Access::Overwrite;
         if must_wait && !overtakes {
             self.note_reads(&mut job);
-            queues.lines.join(job);
+            let position = queues.lines.join(job);
+            if queues.lines.groups > 0 {
+                self.load_ahead(queues, position);
+            }
             return;
         }
         if queues.has_no_room_for(&job) {
@@ -432,6 +435,9 @@ impl<O: Operation> Ownership<O> {
                 Ok(dependency) => {
                     lines.iter().for_each(|&line| queues.lines.lines[line as usize].let_first_go());
                     stirred.extend_from_slice(&lines);
+                    if queues.lines.groups > 0 {
+                        self.load_further_ahead(queues, &lines);
+                    }
                     self.dispatch(partition, queues, job, dependency, finished);
                 }
                 Err(delay) => {

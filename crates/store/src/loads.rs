@@ -62,6 +62,10 @@ impl Wish {
         let most_bytes = ONE_RECORD_BYTES.max(CHEAP_BYTES >> job.hashes.len().ilog2()) as u32;
         Wish { for_client: job.work.is_client_read(job.access), most_bytes }
     }
+
+    pub fn for_one_record(self) -> Wish {
+        Wish { most_bytes: ONE_RECORD_BYTES as u32, ..self }
+    }
 }
 
 struct Reading<O> {

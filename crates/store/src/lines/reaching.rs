@@ -10,13 +10,17 @@ use std::rc::Rc;
 use tenure_host::hooks;
 use tenure_partition::{Key, KeyHash, Partition};
 
-use super::{Lines, Waiting};
+use super::{Lines, Waiter, Waiting};
 use crate::job::Job;
-use crate::ownership::Ownership;
+use crate::loads::Wish;
+use crate::ownership::{Ownership, Queues};
 use crate::{Access, Operation};
 
 /// Stands for a session, in the name of the line of a group's writers. Only the store's own jobs have it.
 const WRITERS: u64 = u64::MAX;
+/// This many jobs of a group's line load their first keys while they wait. What lines keep is charged to nobody.
+const JOBS_AHEAD: usize = 32;
+const KEYS_AHEAD: usize = 4;
 
 /// A key's line would need the same hash and the same bytes, and nobody can choose a key's hash.
 fn name_of_group(session: u64, group: u16) -> (KeyHash, [u8; 16]) {
@@ -95,6 +99,55 @@ impl<O: Operation> Lines<O> {
 }
 
 impl<O: Operation> Ownership<O> {
+    /// For a job that has left these lines.
+    #[cold]
+    pub(super) fn load_further_ahead(self: &Rc<Self>, queues: &mut Queues<O>, left: &[u32]) {
+        for &line in left {
+            let line = &queues.lines.lines[line as usize];
+            if let Some(&position) =
+                line.jobs.get(line.first + JOBS_AHEAD - 1).filter(|_| line.last_reacher > 0)
+            {
+                self.load_ahead(queues, position as usize);
+            }
+        }
+    }
+
+    /// For a job that waits behind another. Without this, each job of a group would take a round trip of its own.
+    #[cold]
+    pub(super) fn load_ahead(self: &Rc<Self>, queues: &mut Queues<O>, position: usize) {
+        let Waiting { job, lines: joined, .. } = &queues.lines.waiting[position];
+        let is_far_back = |&line: &u32| {
+            let line = &queues.lines.lines[line as usize];
+            line.jobs
+                .get(line.first + JOBS_AHEAD)
+                .is_some_and(|&other| queues.lines.job(other as usize).serial <= job.serial)
+        };
+        if job.access == Access::Overwrite
+            || job.refusal.is_some()
+            || job.is_wide()
+            || joined.iter().any(is_far_back)
+        {
+            return;
+        }
+        let wish = Wish::of(job).for_one_record();
+        for number in 0..joined.len().min(KEYS_AHEAD) {
+            let own = queues.lines.waiting[position].lines[number];
+            let line = &queues.lines.lines[own as usize];
+            if line.last_reacher == 0
+                && line.jobs[line.first] as usize == position
+                && !line.loading
+                && line.loaded.is_none()
+                && queues.pending(line.hash, &line.key).is_none()
+                && self.shared.cache.borrow().values.peek(self.number, line.hash.full, &line.key).is_none()
+            {
+                hooks::probe("store: a job loaded a key while it waited behind a script");
+                self.want_load(Waiter::Line(own), line.hash, wish);
+                queues.lines.lines[own as usize].loading = true;
+                queues.lines.waiting[position].ready_lines = 0;
+            }
+        }
+    }
+
     /// For a costly job that is not first in a line that it has just entered. It begins again once it is.
     pub fn give_way(self: &Rc<Self>, partition: &Rc<Partition>, position: usize) {
         hooks::probe("store: a job reached for a key that another had");

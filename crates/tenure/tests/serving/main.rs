@@ -3,6 +3,7 @@
 mod access;
 mod applications;
 mod brief_reads;
+mod cold_scripts;
 mod costly;
 mod cut_off;
 mod exporters;
