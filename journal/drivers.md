@@ -59,3 +59,6 @@ One node became two under 10,000 requests a second, with 100,000 drivers and a p
 
 At the full rate on 16 cores, twelve nodes then had seconds of 7.2 to 9.5 ms on one host, and 6.0 to 30 on another. Six nodes now keep up, at 72 to 96% busy. The seconds of a doubling had 9 to 21 ms,
 and those of a kill and a freeze up to 264. No request failed. **The limit of 5 ms is still missed.**
+
+One saturated node with 100,000 drivers, alternately, before and after these changes and those in [collections.md](collections.md#a-second-look-at-bytes-and-time): 22,069, 24,396 and 22,864 requests a second, against 25,489, 25,853 and 25,354.
+The later build also has other work on the request path. It sends the pool a tenth more bytes, in a sixth fewer verbs.
