@@ -8,7 +8,8 @@ use tenure_resp::Value;
 use crate::support::*;
 
 const SENDERS: usize = 16;
-const REQUESTS: i64 = 40_000;
+/// Nothing is deferred until two million have been taken.
+const REQUESTS: i64 = 180_000;
 
 #[test]
 fn deferred_connections_get_every_answer_in_order() {
