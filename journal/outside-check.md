@@ -752,6 +752,18 @@ A model that wrote none of the product checked these on debug builds, on four co
 | Users | `d985355` | One file of 60 random users, here and on Valkey 9.1 | 30,000 commands, plain, queued and in scripts; 48 tries at another database | The same verdicts, but for 28 `GEORADIUS`es with two destinations, of which Tenure checks the one that it writes |
 | A gateway's holds (S44) | `c526d21` | Six outages of 12 s, of the pool or of all compute nodes | About 550,000 answers | None was wrong. **A lone write waited 8.8 s for its error**, against 4.6 s before |
 | B174 to B186 | `833978e` | Their 14 first scripts, three times with and three without their triggers | 84 | All passed but B179's three, which end by starting a node on expired files. With the good files put back for that step, it passed three times |
+| B1 to B72 | `833978e` | Their first scripts, once | 105 | 98 passed. Four stop at a `WATCH` that is rightly refused, B56 and B57 are open, and B72's ran out of its 175 s. The same steps passed above, in 215 s |
+| Loading neighbouring pages (T13) | `11142ab` | `pipelines`, twice | 1,739,351 replies | The same as Valkey's |
+| Brief reads (S28) | `330be94` | `pipelines`, with and without faults; `slowness`; the users again | 1,345,518 replies; 176,307 answers; 30,000 commands | Held |
+| Deferred connections (M9) | `330be94` | Two clients that await pipelines of 4,000, beside 150 with pipelines of 3,000 | 4 runs | No answer was wrong. **A pipeline took 11 to over 30 s** (B191), against 1.2 s before. On `26fc458` it took 1.4 s. No hang-up of a deferred connection was provoked |
+| The cleaner's control | `6f3bc20` | `folds`, `strike` | 10,500 keys; 3 strikes | Held |
+| Placing in the array (D2) | `f860927`, `20c8c43` | Long writes with a rival, a reader and closed connections; `torn_cluster` | 3,188 races, though only 7 MB were placed; 147 power cuts | Held |
+| Everything so far | `20c8c43` | `storm`, `gateways`, `pipelines`, `hot_reads`, `impatience`, `messages`, `events`, `standby`, `sweeps`, `forwarding`, `order_chaos` | About 4 million answers, and 770,000 messages | Held |
+| The same | `833978e` to `26fc458` | `operators`, 4 runs | | **Each failed** (B192): see below |
+| The same | `26fc458` | `storm`, `slowness`, `folds`, `pipelines` | 1,232,157 answers; 16,000 keys | Held |
+| The same | `20c8c43`, `8c6d344` | An outside load through pauses, kills and restarts at 10,000 a second, and through faults of memory nodes at 20,000, twice each | 1,940,860 and 1,759,216 operations | All linearizable. The first met its limits. **The second missed its p99 of 50 ms** in 2 seconds of 30, and then in 1 along with its p99.9, with 13 nodes on three shared cores. Its longest wait was 0.43 s |
+| Importing databases | `8c6d344` | `import --follow` beside `MOVE` and `COPY`, through a fault | 28,950 writes; 12,000 keys | Held. After a `SWAPDB` it rightly exited 1 |
+| Scripts that load while they wait | `7b40924` | `pipelines`, `gateways`, `hot_reads`, and pipelines beside a model | 1,564,675 answers | Held |
 
 ### Two more rules that went by a script's declared keys
 
@@ -762,6 +774,11 @@ The first needs no fault, only a key with 2,000 requests a second. No load had u
 
 The clone was made by copying three directories of four, and running `move-memory` for each. Its standing order gave the fourth up, and later admitted an empty node at that address, which was the original's.
 The original's workers then served the clone's data, and `status` showed four nodes up. Most likely they had read the clone's directory there, and followed its three moves. A real move leaves the same traces.
+
+### A drain straight after an addition
+
+**Open.** Within about a second of `add-memory`, `repair --drain` can exit 1, and say that seats are still moving after a cancelled drain or an evening out. It changes nothing, and advises trying again.
+`operators` repeats a command only once, and at once, so it fails there with its default seed. The drain should wait for the seats itself.
 
 ### Tests that replaced scripts
 
