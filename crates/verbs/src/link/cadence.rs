@@ -78,7 +78,7 @@ impl Cadence {
     fn follow_trials(&self) {
         let mut trials = self.trials.borrow_mut();
         if latest_reading() >= trials.stage_ends() {
-            trials.advance(self.arrivals.take(), latest_reading(), wall_ms());
+            trials.advance(self.arrivals.take(), latest_reading(), wall_ms(), tenure_host::time_busy());
         }
     }
 

@@ -17,13 +17,18 @@ const PERIOD_MS: u64 = 256;
 const WINDOW: Duration = Duration::from_millis(8);
 /// With fewer in both windows, there is nothing to gather.
 const LEAST_REQUESTS: u32 = 32;
-/// Each trial is a vote. This many against holding end it, and two in favour begin it.
-const GREATEST_LEAD: i32 = 3;
+/// A busier worker's turns fill its frames anyway, and it has no sleep to gain.
+const MOST_BUSY_SHARE: f32 = 0.7;
+/// One trial's counts differ by a tenth or more by chance, so the verdict is a fading mean over about this many.
+const TRIALS: f32 = 8.0;
+/// A share of the requests whose loss is too small to mind.
+const HARMLESS_LOSS: f32 = 0.03;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 enum Stage {
-    Holding,
+    /// First, so that threads which slept on trial do not slow it.
     Sending,
+    Holding,
     #[default]
     Decided,
 }
@@ -40,11 +45,13 @@ pub struct Arrivals {
 pub struct Trials {
     stage: Stage,
     stage_ends: Instant,
-    while_holding: Arrivals,
-    /// Without one, frames are not held even on trial.
-    has_crowd: bool,
-    /// Of the votes for holding.
-    lead: i32,
+    while_sending: Arrivals,
+    /// When the last trial ended, and how long the worker had been busy by then.
+    judged_at: (Instant, Duration),
+    /// Otherwise frames are not held even on trial.
+    may_gain: bool,
+    /// What holding loses, less what is allowed, in units of that.
+    harm: f32,
 }
 
 impl Trials {
@@ -54,38 +61,44 @@ impl Trials {
 
     pub fn holds(&self) -> bool {
         match self.stage {
-            Stage::Holding => self.has_crowd,
+            Stage::Holding => self.may_gain,
             Stage::Sending => false,
-            Stage::Decided => self.lead > 0,
+            Stage::Decided => self.may_gain && self.harm < 0.0,
         }
     }
 
     /// Goes on to the stage of `now`. The `arrivals` are those since the last call.
-    pub fn advance(&mut self, mut arrivals: Arrivals, now: Instant, wall_ms: u64) {
+    pub fn advance(&mut self, mut arrivals: Arrivals, now: Instant, wall_ms: u64, time_busy: Duration) {
         while now >= self.stage_ends {
             let arrivals = std::mem::take(&mut arrivals);
             (self.stage, self.stage_ends) = match self.stage {
-                Stage::Decided => (Stage::Holding, self.stage_ends + WINDOW),
-                Stage::Holding => {
-                    self.while_holding = arrivals;
-                    (Stage::Sending, self.stage_ends + WINDOW)
-                }
+                Stage::Decided => (Stage::Sending, self.stage_ends + WINDOW),
                 Stage::Sending => {
-                    self.vote(self.while_holding, arrivals);
+                    self.while_sending = arrivals;
+                    (Stage::Holding, self.stage_ends + WINDOW)
+                }
+                Stage::Holding => {
+                    let (then, busy_then) = std::mem::replace(&mut self.judged_at, (now, time_busy));
+                    self.judge(self.while_sending, arrivals);
+                    self.may_gain &= time_busy - busy_then <= (now - then).mul_f32(MOST_BUSY_SHARE);
                     (Stage::Decided, now + Duration::from_millis(PERIOD_MS - wall_ms % PERIOD_MS))
                 }
             };
         }
     }
 
-    fn vote(&mut self, holding: Arrivals, sending: Arrivals) {
-        let requests = holding.requests + sending.requests;
-        self.has_crowd =
-            requests >= LEAST_REQUESTS && holding.overlapping + sending.overlapping >= requests / 4;
-        // The standard deviation of the difference by chance, and a loss too small to mind.
-        let allowance = requests.isqrt() + sending.requests / 32;
-        let vote = if holding.requests + allowance >= sending.requests { 1 } else { -1 };
-        self.lead = (self.lead + vote).clamp(-1, if self.has_crowd { GREATEST_LEAD } else { 0 });
+    fn judge(&mut self, sending: Arrivals, holding: Arrivals) {
+        let requests = sending.requests + holding.requests;
+        let has_crowd =
+            requests >= LEAST_REQUESTS && sending.overlapping + holding.overlapping >= requests / 4;
+        if std::mem::replace(&mut self.may_gain, has_crowd) && has_crowd {
+            let loss = 2.0 * (sending.requests as f32 - holding.requests as f32) / requests as f32;
+            // Chance takes the mean beyond this once in thirty times.
+            let allowed = (2.7 / (requests as f32 * TRIALS).sqrt()).max(HARMLESS_LOSS);
+            // The bounds keep a stall from counting for much, and let a change of load show soon.
+            let harm = (loss / allowed).clamp(-TRIALS, TRIALS) - 1.0;
+            self.harm = (self.harm + (harm - self.harm) / TRIALS).min(1.0);
+        }
     }
 }
 
@@ -103,11 +116,17 @@ mod tests {
         workers: [(Trials, Arrivals); WORKERS],
         dice: ChaCha8Rng,
         now_ms: u64,
+        busy_share: f64,
     }
 
     impl Fleet {
         fn new() -> Fleet {
-            Fleet { workers: Default::default(), dice: ChaCha8Rng::seed_from_u64(1), now_ms: 1000 }
+            Fleet {
+                workers: Default::default(),
+                dice: ChaCha8Rng::seed_from_u64(1),
+                now_ms: 1000,
+                busy_share: 0.5,
+            }
         }
 
         /// The share of the time that workers hold. `rate` gives each one's requests in a millisecond, from the share
@@ -119,7 +138,8 @@ mod tests {
                 for ((trials, arrivals), number) in self.workers.iter_mut().zip(0..) {
                     let now = Instant((self.now_ms + 37 * number) * 1_000_000);
                     if now >= trials.stage_ends() {
-                        trials.advance(std::mem::take(arrivals), now, self.now_ms + number % 3);
+                        let time_busy = (now - Instant(0)).mul_f64(self.busy_share);
+                        trials.advance(std::mem::take(arrivals), now, self.now_ms + number % 3, time_busy);
                     }
                 }
                 let holding =
@@ -151,6 +171,19 @@ mod tests {
         fleet.run(1, true, rate);
         let share = fleet.run(10, true, rate);
         assert!(share < 0.035, "{share}");
+    }
+
+    #[test]
+    fn a_loss_that_one_trial_cannot_tell_from_chance_still_ends_holding() {
+        for (rate, loss) in [(11.0, 0.2), (48.0, 0.08)] {
+            let share = Fleet::new().run(10, true, |holding| rate * (1.0 - loss * holding));
+            assert!(share < 0.1, "{share} at {rate}");
+        }
+    }
+
+    #[test]
+    fn a_busy_worker_is_spared_even_the_trials() {
+        assert_eq!(Fleet { busy_share: 0.8, ..Fleet::new() }.run(3, true, |_| 40.0), 0.0);
     }
 
     #[test]
