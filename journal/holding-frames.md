@@ -75,3 +75,24 @@ are the limit has not been measured on separate machines. Nor has the evening be
 
 - **3.2 packets is just missed.** Longer gaps reach it, as the earlier table shows, and add to every write's latency. That aim and a `SET` in 0.9 ms pull against each other at the same rate.
 - **Seven cores is missed.** Memory nodes still use 3.3, and each worker half a core. Longer gaps, or not waking for clients, saved under one more. We suspect the cost of waking a virtual CPU, and did not profile it.
+
+## A vote for each trial was too blunt
+
+With holding switched on and off in turn on one cluster, two steps each, closed loops still lost to it. In thousands a second:
+
+| Pooled clients that await replies | Judged by votes | Never held |
+|---|---|---|
+| 48 | 106, 118 | 129, 135 |
+| 400 | 374, 391 | 420, 398 |
+| 3,584, which saturate | 549, 532 | 569, 599 |
+
+A window has 90 to 400 requests, so a vote had to allow a loss of 10 to 17% as chance. The verdict is now a fading mean of the loss over about eight trials. The window without holding comes first, so that threads which have just slept do not slow it.
+And a worker that is over 70% busy holds nothing. The share of the time that workers hold, in the unit tests' model, over the first 10 s:
+
+| Requests a second at each worker, and what holding loses | Votes | The mean |
+|---|---|---|
+| 11,000, and 20% | 60% | 5% |
+| 48,000, and 8% | 90% | 5% |
+| 4,000 to 35,000, and nothing | 95 to 96% | 86 to 91% |
+
+The trials themselves are 3% of the time. The price is the last row: an open load is now sometimes not held, by chance.
