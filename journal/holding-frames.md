@@ -96,3 +96,13 @@ And a worker that is over 70% busy holds nothing. The share of the time that wor
 | 4,000 to 35,000, and nothing | 95 to 96% | 86 to 91% |
 
 The trials themselves are 3% of the time. The price is the last row: an open load is now sometimes not held, by chance.
+
+On the cluster, in a later sitting:
+
+| Clients | Judged by the mean | Never held |
+|---|---|---|
+| 48 | 119, 125 | 127, 123 |
+| 400 | 413, 408 | 430, 404 |
+| 3,584 | 501, 600 | 551, 476 |
+
+Open loads gained nothing. At 100,000 a second, `GET` p50 was 0.6 ms on 10.2 cores.
