@@ -43,7 +43,7 @@ One run each, with debug builds on three cores of a busy machine: 483,000 keys o
 The longest wait is the takeover's. The last two runs put over three times as many values as there are keys. The first row's disk was slower, so compare its bytes rather than its waits.
 
 With [steady cleaning](steady-cleaning.md) and the files on a shared disk, 449,000 keys (462 MiB, where `status` allows 460) lost a zone for 200 s. No request failed, with the zone killed or frozen, and the longest wait was 446 ms.
-With 483,000 keys, which `status` calls too many, 127 puts of 1.5 million got `OOM`. The machine then had three runnable threads for each core.
+With 483,000 keys, which `status` calls too many, 127 puts of 1.5 million got `OOM` while the machine had three runnable threads for each core, and 958 with a draft of that change. On a quieter machine none did, before the change or after, in one run each.
 
 ## Below the rule
 

@@ -759,7 +759,7 @@ A model that wrote none of the product checked these on debug builds, on four co
 | The cleaner's control | `6f3bc20` | `folds`, `strike` | 10,500 keys; 3 strikes | Held |
 | Placing in the array (D2) | `f860927`, `20c8c43` | Long writes with a rival, a reader and closed connections; `torn_cluster` | 3,188 races, though only 7 MB were placed; 147 power cuts | Held |
 | Everything so far | `20c8c43` | `storm`, `gateways`, `pipelines`, `hot_reads`, `impatience`, `messages`, `events`, `standby`, `sweeps`, `forwarding`, `order_chaos` | About 4 million answers, and 770,000 messages | Held |
-| The same | `833978e` to `26fc458` | `operators`, 4 runs | | **Each failed** (B192): see below |
+| The same | `833978e` to `26fc458` | `operators`, 4 runs | | **Each failed** (B192): see below. A drain now waits for the seats, and the load passed once |
 | The same | `26fc458` | `storm`, `slowness`, `folds`, `pipelines` | 1,232,157 answers; 16,000 keys | Held |
 | The same | `20c8c43`, `8c6d344` | An outside load through pauses, kills and restarts at 10,000 a second, and through faults of memory nodes at 20,000, twice each | 1,940,860 and 1,759,216 operations | All linearizable. The first met its limits. **The second missed its p99 of 50 ms** in 2 seconds of 30, and then in 1 along with its p99.9, with 13 nodes on three shared cores. Its longest wait was 0.43 s |
 | Importing databases | `8c6d344` | `import --follow` beside `MOVE` and `COPY`, through a fault | 28,950 writes; 12,000 keys | Held. After a `SWAPDB` it rightly exited 1 |

@@ -20,7 +20,7 @@ const FULLEST_AFTER_DRAIN: f64 = 0.85;
 /// The manual's rule for sizing a pool.
 const FULLEST_SECOND_HOST: f64 = 0.8;
 const PARTITIONS_AT_ONCE: usize = 16;
-/// For the seats of one member that is being drained to move.
+/// For seats to move after one change of members.
 const SEATS_PATIENCE: Duration = Duration::from_secs(30);
 const SEATS_PAUSE: Duration = Duration::from_millis(250);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
@@ -98,13 +98,14 @@ pub async fn drain(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
             pool.link(other, Lane::Request).await.map_err(RepairError::Absent)?;
         }
         // Heirs watch the seats that the directory wants, so those stay within one move of the real ones.
-        let earlier = pool.latest_leaver().map(RepairError::EarlierDrain);
-        if let Some(refusal) = earlier
-            .or((pool.has_cancelled_a_drain() || pool.has_been_dealt())
-                .then_some(RepairError::SeatsReturning))
-            && survey(pool).await.misplaced > 0
-        {
-            return Err(refusal);
+        match pool.latest_leaver() {
+            Some(earlier) if survey(pool).await.misplaced > 0 => {
+                return Err(RepairError::EarlierDrain(earlier));
+            }
+            None if (pool.has_cancelled_a_drain() || pool.has_been_dealt()) && !await_seats(pool).await => {
+                return Err(RepairError::SeatsReturning);
+            }
+            _ => {}
         }
         insist_on_room(pool, pool.members().into_iter().filter(|&it| it != member && pool.is_active(it)))
             .await
@@ -127,13 +128,24 @@ pub async fn drain_together(pool: &Pool, members: &[MemberId]) -> Result<(), Rep
         insist_on_room(pool, staying).await?;
     }
     for (position, &member) in members.iter().enumerate() {
-        let deadline = now() + SEATS_PATIENCE;
-        while position > 0 && now() < deadline && survey(pool).await.misplaced > 0 {
-            sleep(SEATS_PAUSE).await;
+        if position > 0 {
+            await_seats(pool).await;
         }
         drain(pool, member).await?;
     }
     Ok(())
+}
+
+/// False if they are still moving when patience ends.
+async fn await_seats(pool: &Pool) -> bool {
+    let deadline = now() + SEATS_PATIENCE;
+    while survey(pool).await.misplaced > 0 {
+        if now() >= deadline {
+            return false;
+        }
+        sleep(SEATS_PAUSE).await;
+    }
+    true
 }
 
 fn insist_on_two_copies(pool: &Pool) -> Result<(), RepairError> {

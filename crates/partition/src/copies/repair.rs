@@ -42,7 +42,7 @@ pub enum RepairError {
     )]
     OtherLoss { member: MemberId, partition: PartitionId, down: Option<MemberId> },
     #[error(
-        "seats are still moving, after a drain was cancelled or the pool was evened out; nothing was changed. Try again in a few seconds"
+        "seats are still moving, after an earlier change of memory nodes; nothing was changed. That needs running compute nodes"
     )]
     SeatsReturning,
     #[error(
