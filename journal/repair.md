@@ -78,6 +78,26 @@ By arithmetic, a machine of 512 GiB holds 273 GiB at that rule. So 15 minutes ta
 By reading, the pace misses two things. Reads on a shared connection wait behind appends, which are no input. And the reading of every copy runs beside the copying, whatever that costs.
 `experiments/repair-by-appends.patch` changes both. It passed the tests of repair, but has not been timed.
 
+### Whether the slow start was new
+
+A second run, on a host that withheld CPU time, had waits of seconds from before the kill. We suspected steady cleaning, larger partitions and the changes to placing, and so ran builds from before and after them in turn.
+The pool was 10 GiB in tmpfs, with 120,000 requests a second for 10 s, on eight cores of a busy machine. In one pair of the three, a node was killed just after loading.
+
+| | Before | After |
+|---|---|---|
+| Verbs for each request | 1.4 to 2.0 | 0.9 to 1.1 |
+| Of those, reads | 0.37 | 0.37 |
+| Pool bytes for each request | 723 to 751 | 671 to 696 |
+| Cleaned, MiB | 24 to 29 | 13 to 20 |
+| Busy µs for each request, in a closed loop | 3.6 to 4.6 | 3.3 to 4.8 |
+| The worst second's `GET` p99, ms | 1 to 13 | 7 to 36 |
+
+**The waits did not recur,** there or in a pool of 4.2 GiB on disk. The cold cache added a sixth to the first second's reads, and waits for room came to 0.1 s at most.
+
+One cost did rise. Loading the pool on disk wrote 3.3 to 3.4 GB against 2.2 to 2.3, and left 1.6 to 1.7 GB in the journals against 1.0. After the traffic the totals were 4.9 to 5.0 GB and 4.1.
+The cause is that [appends of under 96 KiB stay in the journal](requests-of-the-disk.md), and nothing replaces a load's: with only that undone, one run wrote 2.2 GB.
+It was kept, because it gained on overwrites and that load was no faster without it (3.0 s against 2.7). A disk still writing back 11 GB of loading may explain the first run's six seconds. That is untested.
+
 ## What failed
 
 **Repair said "whole" when it was not**, and the next loss lost 15 acknowledged values (the audit, 1 run of 7). A worker kept the bad copies
