@@ -64,6 +64,7 @@ fn a_pool_is_lifted_without_a_member_that_is_down_which_follows_later_or_is_repl
         let remedy = if remedy.contains("--lost") {
             let spare = SocketAddr::new(FIXTURES_HOST.into(), port.address.port());
             replacement.replace(Tenure::start(&memory_line(spare, &directory.path().join("spare"))));
+            eventually("the spare to listen", || TcpStream::connect(spare).ok());
             format!("{remedy} --address {spare}")
         } else {
             fleet.restart(Memory(2)).unwrap();

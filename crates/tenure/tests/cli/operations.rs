@@ -87,7 +87,8 @@ fn a_memory_node_can_restart_at_a_new_address() {
     let seed = fleet.address(Compute(0)).unwrap();
     write_keys(seed, "before");
     fleet.kill(Memory(0)).unwrap();
-    let _moved = Tenure::start(&memory_line(elsewhere.address, &fleet.data_directory(Memory(0))));
+    let moved = Tenure::start(&memory_line(elsewhere.address, &fleet.data_directory(Memory(0))));
+    moved.expect("memory node starting");
     succeeds(&format!("move-memory --pool {} --address {}", fleet.pool(), elsewhere.address));
     check_keys(seed, "before");
     write_keys(seed, "after");
