@@ -159,3 +159,22 @@ That reader also changed the loads. `steps` now counts a wait that has not ended
 
 Two later changes were read by someone who did not write them. `98e79d1` changes four guards' set-ups: their verdicts are the same, and B74's is stricter.
 `4e068cd` reads a model's keys back 4,000 at a time. It checks the same values, under a lighter load.
+
+## Changes since `d35bfb9`
+
+A model that wrote none of these changes compared them with their forms at that commit, or with their first forms.
+
+| Test | Verdict |
+|---|---|
+| The rotation under overload | **Looser, and the first form fails** since [B191](bugs/B191-deferral-starves-pipelines.md)'s fix. It settles for 20 s, not 10, and its clients drop what exceeds 2 s of sending. In the first form 20% to 74% of the capacity is prompt, and all five cases miss their 70% or 80%. That form is back, expected to panic. Its check of recovery is back too, and passes. |
+| The rotation's windows of 5,000 | It was looser: 3 rounds, not 1.5, and only after 10 s. **Restored** for the first 3 s. Later they wait 7 rounds while being deferred, which no test bounds, and then 2.1. |
+| The drill `behind-a-gateway` | It was looser: 12 s, not 8, also with no freeze. **Restored.** The freeze has its own drill, `starved-gateway`. |
+| `gateway/faults`, two tries; `bursts`, a sender that stalls | Their workloads had been replaced: `INCR` by `SET`, and one stall by two. **Restored:** each runs both. |
+| The meter's surge | Replaced with its mechanism. It had lost the slow following of a ripple, which is **restored**. |
+| `overload/deferring` | As strict on answers and order. **Changed, with the rule:** it sends 4.5 times as much, since deferral begins later. |
+| The manual's list of commands | **Looser:** a name may have arguments, or be on the internal page about transfers. No fault test. |
+| Imports of another database; partitions of a pool; Celery's user | **Changed, with the features.** |
+| `access`, `crowded`, `unattended`, `backup`, the commands' table, the simulated disks | As strict, or stricter. |
+
+It also read the new `unsafe` code, without Miri, and found nothing unsound: `Recycled`, the roll, scattered I/O and the image's excerpts. A panic only leaks a recycled block.
+If placing is cancelled, an excerpt outlives its placement. That is sound only because `serve_monitored` then drops the disk, which joins its threads, before another task can change the array.

@@ -364,6 +364,12 @@ mod tests {
     }
 
     #[test]
+    fn a_gauge_follows_a_ripple_slowly() {
+        let add = |gauge: Gauge, more| gauge.sample(gauge.count + more, 0.1);
+        assert_eq!([100; 20].iter().chain(&[200]).fold(Gauge::new(0), add).per_second.round(), 1160.0);
+    }
+
+    #[test]
     fn a_queue_is_a_limit_only_if_it_is_long_for_the_rate() {
         let idle = Gauge::new(0);
         let limits =

@@ -56,13 +56,20 @@ struct Worker {
     rotation: Rotation<Client>,
     clients: Vec<(Habit, Rc<Client>)>,
     time: u64,
+    /// How much of its own sending each client can queue.
+    queue_seconds: f64,
 }
 
 impl Worker {
     fn new(habits: &[(usize, Habit)]) -> Worker {
         let clients =
             habits.iter().flat_map(|&(count, habit)| (0..count).map(move |_| (habit, Rc::default())));
-        Worker { rotation: Rotation::new(false), clients: clients.collect(), time: 0 }
+        Worker {
+            rotation: Rotation::new(false),
+            clients: clients.collect(),
+            time: 0,
+            queue_seconds: f64::INFINITY,
+        }
     }
 
     /// Keeps only the waits of this spell.
@@ -89,7 +96,7 @@ impl Worker {
                     let due = ((self.time - began) as f64 * share) as u64;
                     sent.extend((client.count.replace(due)..due).map(|_| self.time));
                     // It drops what does not fit in its queue.
-                    sent.truncate((2.0 * SECOND as f64 * share) as usize);
+                    sent.truncate((self.queue_seconds * SECOND as f64 * share) as usize);
                 }
                 Habit::AwaitsPipelinesOf(_) if !sent.is_empty() => {}
                 Habit::KeepsUnanswered(window) | Habit::AwaitsPipelinesOf(window) => {
@@ -116,6 +123,21 @@ impl Worker {
         SOCKET_EFFORT + taken as u64
     }
 
+    /// Of the capacity, in the next five seconds. Every client must be served in them.
+    fn prompt_share(&mut self) -> f64 {
+        self.run(5);
+        assert!(self.clients.iter().all(|(_, client)| !client.waits.borrow().is_empty()));
+        self.taken_within(SECOND / 10) as f64 / (5 * SECOND) as f64
+    }
+
+    fn recovers_within(&mut self, seconds: u64) {
+        let clients = self.clients.len();
+        self.clients.iter_mut().for_each(|(habit, _)| *habit = Habit::Sends(0.2 / clients as f64));
+        self.run(seconds);
+        self.run(1);
+        assert!(self.longest_wait(0..clients) < LATE);
+    }
+
     fn taken_within(&self, limit: u64) -> u64 {
         let prompt = |client: &Client| client.waits.borrow().iter().filter(|&&wait| wait <= limit).count();
         self.clients.iter().map(|(_, client)| prompt(client) as u64).sum()
@@ -128,22 +150,41 @@ impl Worker {
     }
 }
 
+/// Clients, what they send in capacities, and the least share of the capacity that must be prompt.
+const CASES: [(usize, f64, f64); 5] =
+    [(14, 1.2, 0.8), (14, 2.0, 0.7), (100, 2.0, 0.8), (100, 4.0, 0.7), (1000, 2.0, 0.7)];
+
 #[test]
 fn under_overload_most_of_the_capacity_is_prompt_and_all_recover_afterwards() {
-    for (clients, overload, least) in
-        [(14, 1.2, 0.8), (14, 2.0, 0.7), (100, 2.0, 0.8), (100, 4.0, 0.7), (1000, 2.0, 0.7)]
-    {
+    for (clients, overload, least) in CASES {
         let mut worker = Worker::new(&[(clients, Habit::Sends(overload / clients as f64))]);
+        worker.queue_seconds = 2.0;
         worker.run(20);
-        worker.run(5);
-        let prompt = worker.taken_within(SECOND / 10) as f64 / (5 * SECOND) as f64;
+        let prompt = worker.prompt_share();
         assert!(prompt >= least, "{clients} clients at {overload} times the capacity: {prompt:.2}");
-        assert!(worker.clients.iter().all(|(_, client)| !client.waits.borrow().is_empty()));
+        worker.recovers_within(15);
+    }
+}
 
-        worker.clients.iter_mut().for_each(|(habit, _)| *habit = Habit::Sends(0.2 / clients as f64));
-        worker.run(15);
-        worker.run(1);
-        assert!(worker.longest_wait(0..clients) < LATE);
+/// A known gap since B191's fix (journal/changed-tests.md).
+#[test]
+#[should_panic(expected = "times the capacity")]
+fn most_is_prompt_after_ten_seconds_though_clients_drop_nothing() {
+    for (clients, overload, least) in CASES {
+        let mut worker = Worker::new(&[(clients, Habit::Sends(overload / clients as f64))]);
+        worker.run(10);
+        let prompt = worker.prompt_share();
+        assert!(prompt >= least, "{clients} clients at {overload} times the capacity: {prompt:.2}");
+    }
+}
+
+#[test]
+fn clients_that_drop_nothing_recover_too() {
+    for (clients, overload, _) in CASES {
+        let mut worker = Worker::new(&[(clients, Habit::Sends(overload / clients as f64))]);
+        worker.run(10);
+        worker.prompt_share();
+        worker.recovers_within(25 * (overload - 0.8) as u64 + 10);
     }
 }
 
@@ -151,16 +192,21 @@ fn under_overload_most_of_the_capacity_is_prompt_and_all_recover_afterwards() {
 fn clients_that_await_their_answers_are_served_alike() {
     for (clients, window) in [(14, 512), (14, 5000), (1000, 64), (5000, 1)] {
         let mut worker = Worker::new(&[(clients, Habit::KeepsUnanswered(window))]);
-        // Such a window looks like a backlog, and until all are deferred the first to be get little.
-        worker.run(if window > 2000 { 10 } else { 0 });
         worker.run(3);
         let (longest, round) =
             (worker.longest_wait(0..clients), clients as u64 * (window as u64 + SOCKET_EFFORT));
-        assert!(
-            longest <= round * if window > 2000 { 6 } else { 3 } / 2,
-            "{clients} windows of {window}: {longest}"
-        );
+        assert!(longest <= round * 3 / 2, "{clients} windows of {window}: {longest}");
     }
+}
+
+/// Such a window looks like a backlog, and until all are deferred the first to be get little.
+#[test]
+fn deep_windows_wait_three_rounds_at_most_once_all_are_deferred() {
+    let mut worker = Worker::new(&[(14, Habit::KeepsUnanswered(5000))]);
+    worker.run(10);
+    worker.run(3);
+    let longest = worker.longest_wait(0..14);
+    assert!(longest <= 3 * 14 * (5000 + SOCKET_EFFORT), "{longest}");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A drill of S23 to S25, and S44. A scripted client uses one key through a gateway.
+//! Drills of S23 to S25, and S44. A scripted client uses one key through a gateway.
 
 use std::io;
 use std::rc::Rc;
@@ -22,12 +22,14 @@ use crate::world::{Death, Process, World};
 
 const ROUNDS: i64 = 4;
 const TIME_OUT: Duration = Duration::from_millis(200);
-const PATIENCE: Duration = Duration::from_secs(12);
+const PATIENCE: Duration = Duration::from_secs(8);
+/// For a client whose gateway also stands still for 3 to 5 s.
+const STARVED_PATIENCE: Duration = Duration::from_secs(12);
 
-pub async fn keep_order(cluster: &Rc<Cluster>) -> Result<(), String> {
+pub async fn keep_order(cluster: &Rc<Cluster>, starves: bool) -> Result<(), String> {
     let (script, world) = (Script::start(cluster).await?, &cluster.world);
     let gateway = cluster.start_gateway(cluster.new_machine());
-    let mut client = script.client(PATIENCE);
+    let mut client = script.client(if starves { STARVED_PATIENCE } else { PATIENCE });
     while !matches!(send(&mut client, &gateway, &["GET key"]).await[..], [Value::Bulk(_)]) {
         sleep(TIME_OUT).await;
     }
@@ -45,7 +47,7 @@ pub async fn keep_order(cluster: &Rc<Cluster>) -> Result<(), String> {
         world.network.stall_connections(world, script.owner.machine, gateway.machine, TIME_OUT);
         let lose_answers = async {
             sleep(world.dice.millis(0..=100)).await;
-            let is_starved = round + 1 == ROUNDS && world.dice.pick(&[false, true]);
+            let is_starved = round + 1 == ROUNDS && starves;
             if is_starved {
                 gateway.freeze(world, world.dice.millis(3000..=5000));
             }

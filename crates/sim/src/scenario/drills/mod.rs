@@ -177,6 +177,8 @@ pub enum Drill {
     NewEvents,
     /// A drill: a gateway's client times out and resends, and then the answers to its reads and writes are lost
     BehindAGateway,
+    /// A drill: the same, and the gateway stands still for seconds while the owner dies
+    StarvedGateway,
     /// A drill: values with pages are changed, read, moved and replaced, while owners change
     Pages,
     /// A drill: a collection fills the pool and shrinks again, while its owners die in mid-merge
@@ -212,7 +214,7 @@ impl Drill {
                 Some(2)
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
-            NewerSeats => None,
+            NewerSeats | StarvedGateway => None,
             UndeclaredKeys | BlockedClients | Subscribers | ReplacedFunction | NewEvents => None,
             ScatteredShrinking | ExpiredField | Feed => None,
             Overlaps => Some(2),
@@ -347,7 +349,8 @@ impl Drill {
             Drill::Overlaps => overlaps::fail_with_batches_in_flight(cluster).await,
             Drill::Repeats => repeats::send_again(cluster).await,
             Drill::GivenUpWrites => forwarding::give_up_and_write_again(cluster).await,
-            Drill::BehindAGateway => gateway::keep_order(cluster).await,
+            Drill::BehindAGateway => gateway::keep_order(cluster, false).await,
+            Drill::StarvedGateway => gateway::keep_order(cluster, true).await,
             Drill::LostAnswers => forwarding::count_through_lost_answers(cluster).await,
             Drill::UndeclaredKeys => reaching::transfer_between_undeclared_keys(cluster).await,
             Drill::BlockedClients => listening::pop_through_faults(cluster).await,

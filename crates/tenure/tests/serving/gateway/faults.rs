@@ -64,9 +64,18 @@ fn a_refusal_comes_within_five_seconds_and_its_connection_is_served_after_the_ou
     assert_eq!(wire.pipeline(&["INCR key", "DBSIZE"]).unwrap(), [1, 1].map(Value::Integer));
 }
 
-/// An owner gives a request up after 2 s, so a third try would end after 6 s.
 #[test]
 fn writes_are_tried_twice_at_most_while_the_pool_is_down() {
+    is_tried_twice_at_most("SET key 1");
+}
+
+#[test]
+fn increments_are_tried_twice_at_most_while_the_pool_is_down() {
+    is_tried_twice_at_most("INCR key");
+}
+
+/// An owner gives a request up after 2 s, so a third try would end after 6 s.
+fn is_tried_twice_at_most(write: &str) {
     let mut cluster = Cluster::start(1, 1);
     let gateway = start_gateway(&mut cluster, &[]);
     let mut wire = Wire::connect(gateway.address());
@@ -78,7 +87,7 @@ fn writes_are_tried_twice_at_most_while_the_pool_is_down() {
         for mut wire in [(); 8].map(|()| Wire::connect(gateway.address())) {
             scope.spawn(move || {
                 let mut refused_after = || {
-                    let (began, replies) = (Instant::now(), wire.pipeline(&["SET key 1"; 100]).unwrap());
+                    let (began, replies) = (Instant::now(), wire.pipeline(&[write; 100]).unwrap());
                     assert!(replies.iter().all(|it| matches!(error_code(it), Some("TRYAGAIN" | "UNKNOWN"))));
                     began.elapsed()
                 };

@@ -38,19 +38,28 @@ fn a_join_redirects_all_of_a_pipeline_on_one_slot_or_none_of_it() {
 
 #[test]
 fn a_leaver_waits_for_a_sender_that_stalls_within_a_long_pipeline() {
+    leave_while_pipelines_come_in(2);
+}
+
+#[test]
+fn a_leaver_waits_for_a_sender_that_stalls_twice() {
+    leave_while_pipelines_come_in(3);
+}
+
+fn leave_while_pipelines_come_in(parts: usize) {
     let (mut cluster, leaver) = (Cluster::start(2, 1), NodeId::Compute(1));
     let wires = [(); 4].map(|()| cluster.connect(1));
     thread::scope(|scope| {
         for (client, mut wire) in wires.into_iter().enumerate() {
             assert_eq!(wire.call("CLIENT SETINFO LIB-NAME redis-py"), ok());
             scope.spawn(move || {
-                let third = encode(&["ECHO something"; 200]);
+                let part = encode(&vec!["ECHO something"; 600 / parts]);
                 loop {
-                    for _ in 0..2 {
-                        _ = wire.stream.write_all(&third);
+                    for _ in 1..parts {
+                        _ = wire.stream.write_all(&part);
                         thread::sleep(Duration::from_millis(300 + 100 * client as u64));
                     }
-                    _ = wire.stream.write_all(&third);
+                    _ = wire.stream.write_all(&part);
                     let answered = (0..600).map_while(|_| wire.receive().ok()).count();
                     if answered < 600 {
                         return assert_eq!(answered, 0, "a pipeline was cut");
