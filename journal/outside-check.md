@@ -774,6 +774,7 @@ The first needs no fault, only a key with 2,000 requests a second. No load had u
 
 The clone was made by copying three directories of four, and running `move-memory` for each. Its standing order gave the fourth up, and later admitted an empty node at that address, which was the original's.
 The original's workers then served the clone's data, and `status` showed four nodes up. Most likely they had read the clone's directory there, and followed its three moves. A real move leaves the same traces.
+This case [now gives errors](bugs/B190-a-clone-displaces-its-original.md).
 
 ### A drain straight after an addition
 

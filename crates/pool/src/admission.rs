@@ -61,6 +61,7 @@ impl Pool {
         };
         member.is_port_closed.set(matches!(link, Err(ConnectError::Refused(_))));
         let link = link.map_err(|error| member.unreachable(error))?;
+        self.insist_on_one_pool().await.map_err(|fork| member.unreachable(fork))?;
         if member.only_boot.get().is_some_and(|boot| boot != link.greeting().boot) {
             return Err(member.unreachable("it has restarted during the migration"));
         }

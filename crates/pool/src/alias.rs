@@ -48,6 +48,7 @@ impl Pool {
             return true;
         }
         if own_entry.is_some_and(|own| own.address != listed) {
+            member.former_address.replace(Some(disk.address.as_str().into()));
             tracing::warn!(
                 "memory node {} has moved to {listed}, and the disk at {} is from before that, so it is not used",
                 member.id,

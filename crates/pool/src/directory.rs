@@ -32,6 +32,7 @@ impl Pool {
         }
         if entry.address != known.address {
             tracing::info!(member = %id, address = entry.address, "a memory node has moved");
+            member.former_address.replace((entry.disk == known.disk).then(|| member.address()));
             member.relocate(&entry.address);
         }
         self.note_directory_change();

@@ -12,6 +12,7 @@ mod directory;
 mod disk;
 mod domains;
 mod error;
+mod fork;
 mod gossip;
 mod health;
 mod init;

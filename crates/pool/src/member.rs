@@ -20,6 +20,8 @@ pub(crate) struct Member {
     pub entry: RefCell<Entry>,
     /// The address that this worker was given for it, until the directory reports a move.
     pub address: RefCell<Arc<str>>,
+    /// C19: where it was before a move, unless the disk that was left there has been seen to be gone.
+    pub former_address: RefCell<Option<Arc<str>>>,
     /// The links to the right disk.
     pub admitted: Rc<Line>,
     /// A link for notes and the directory only. It needs no admission, which itself depends on them.
@@ -56,6 +58,7 @@ impl Member {
             id,
             address: RefCell::new(entry.address.as_str().into()),
             entry: RefCell::new(entry),
+            former_address: RefCell::default(),
             admitted: Rc::default(),
             side: Rc::default(),
             boot: Cell::default(),

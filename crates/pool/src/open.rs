@@ -224,6 +224,8 @@ async fn identify_straggler(weak: WeakPool, address: String) {
         if let Ok(disk) = Disk::find(&address, &pool.0.secrets).await
             && pool.consider_address(&disk).await
         {
+            // The links that were made while it was silent may lead to a copy of the pool.
+            _ = pool.insist_on_one_pool().await;
             return;
         }
     }

@@ -145,8 +145,8 @@ fn a_returning_disk_is_kept_while_the_pool_has_damage() {
     site.memory[1].process.as_ref().unwrap().expect("starting empty");
 }
 
-#[test]
-fn a_running_clone_cannot_have_a_disk_of_the_original_erased() {
+/// The original is stopped. The clone runs, and awaits node 3 at the original's address.
+fn original_and_clone() -> (Site, Site) {
     let mut site = Site::new(&[1; 4], 16, "");
     site.write(KEYS);
     site.await_status(SAFE);
@@ -169,7 +169,38 @@ fn a_running_clone_cannot_have_a_disk_of_the_original_erased() {
     clone.stop(&[3]);
     eventually("the loss", || (clone.states() == "up up up").then_some(()));
     clone.await_status(SAFE);
+    (site, clone)
+}
 
+#[test]
+fn a_clone_that_takes_an_empty_node_of_the_original_does_not_take_its_compute_nodes() {
+    let (mut site, mut clone) = original_and_clone();
+    assert_eq!(call(clone.port.address, &["SET", "0", "the clone's"]), Reply::Status("OK".into()));
+    site.memory[3].directory = TempDir::new().unwrap();
+    (0..4).for_each(|member| site.start(member));
+    clone.compute.as_ref().unwrap().expect("has rejoined empty");
+
+    site.restart_compute();
+    eventually("a refusal", || {
+        let reply = Client::connect(site.port.address).ok().and_then(|mut it| it.call(&["GET", "0"]).ok());
+        assert_ne!(reply, Some(Reply::Bulk("the clone's".into())));
+        site.compute.as_ref()?.output().contains("this pool runs twice").then_some(())
+    });
+    assert_ne!(site.status()[SAFE], true);
+
+    clone.compute = None;
+    clone.stop(&[0, 1, 2]);
+    site.stop(&[3]);
+    site.memory[3].directory = TempDir::new().unwrap();
+    site.start(3);
+    site.restart_compute();
+    succeeds(&site.line("repair"));
+    site.read(KEYS);
+}
+
+#[test]
+fn a_running_clone_cannot_have_a_disk_of_the_original_erased() {
+    let (mut site, _clone) = original_and_clone();
     (0..4).for_each(|member| site.start(member));
     site.restart_compute();
     let has_verdict = |log: &String| log.contains("starting empty") || log.contains("its disk is kept");
