@@ -50,6 +50,7 @@ Read these first, in order.
 | [hidden-keys](hidden-keys.md) | A second namespace in the index |
 | [cycles-at-once](cycles-at-once.md) | What limits pure writes, once the disk does not |
 | [steady-cleaning](steady-cleaning.md) | The pace of cleaning, and the size of partitions |
+| [requests-of-the-disk](requests-of-the-disk.md) | What a put costs a memory node and its disk |
 | [folding](folding.md) | Folding: losing a zone, and writing on |
 | [large-machines](large-machines.md) | Several members on one machine |
 | [near-copies](near-copies.md) | Reading in one's own zone |
@@ -95,6 +96,8 @@ Read these first, in order.
 | [joins](joins.md) | Warming, pacing and balancing, so that a join does not show |
 | [evening](evening.md) | Why seconds are late; overload without moves; the pace of moves; relays only for a strained owner |
 | [balancing-work](balancing-work.md) | Whether a saturated fleet balances requests or their cost |
+| [following-the-load](following-the-load.md) | Levelling a pressed fleet, and what a freeze costs |
+| [overload](overload.md) | Fairness, and why nothing is refused |
 | [hot-keys](hot-keys.md) | Relays that ask, or copies that are invalidated |
 | [whom-a-connection-reaches](whom-a-connection-reaches.md) | Proving pool and node, two nodes under one address, and sharing out descriptors |
 | [scale](scale.md) | What 400 million keys and 1,000 nodes needed |

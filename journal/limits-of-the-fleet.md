@@ -34,6 +34,35 @@ One run each unless three are given. Only figures in one row are of one sitting.
 
 The first row overstates its gain if the first run met one of that disk's slow spells, which halved other runs of the sitting.
 
+## Against the last release
+
+Three alternating runs of 3 s on a quiet host, on its disk, with every answer checked. Rates are in thousands a second.
+
+| | 9493c1a | ec52278 | Valkey | A minimal two-tier store |
+|---|---|---|---|---|
+| Pooled | 441, 466, 511 | 565, 549, 566 | 292, 308, 263 | 895, 863, 934 |
+| Multiplexed | 1,988, 2,343, 1,879 | 1,639, 1,818, 2,239 | 1,156, 1,741, 1,204 | 6,417, 6,650, 7,700 |
+| Only `SET`s | 217, 171, 205 | 134, 334, 139 | 189, 654, 185 | |
+| `GET` p99 at 400,000, ms | 3.0, 2.8, 2.7 | 9.2, 7.9, 5.6 | 12.7, 7.7, 7.2 | 0.8, 0.9, 0.8 |
+| `SET` p50 there | 1.5, 1.4, 1.3 | 1.5, 1.5, 1.3 | 4.9, 4.0, 4.0 | 0.7, 0.8, 0.7 |
+| Cores at 100,000 | 15.2, 15.2, 15.0 | 9.6, 9.5, 10.0 | 4.8, 4.6, 4.8 | |
+
+**Wherever the disk decides, we had got worse,** though we wrote half the bytes. Comparisons with our own last build had hidden that. The release drew 1.9 to 2.3 GB/s from the disk that gave us 0.85 to 1.85.
+
+## The long journal was a mistake
+
+The release reuses a journal of 512 MiB. Ours was twice that, to save bytes, and half of it had never been written. Valkey, which always writes new blocks, had the same slow spells as we did.
+[`first-writes.patch`](../experiments/first-writes.patch) has the switches. These are uniform `SET`s in three alternating runs, on a host that often withheld cores, most of all from the third row.
+
+| | Thousand a second |
+|---|---|
+| 9493c1a | 199, 201, 146 |
+| A journal of 1 GiB | 136, 110, 105 |
+| 512 MiB, and the image filled with zeros first | 232, 219, 251 |
+| 1 GiB, both filled with zeros, and no placing | 84, 146, 112 |
+
+So the journal is again at most 512 MiB. The third row changed two things, but filling the image did not save the fourth, and would make a large node's first start slow. We suspect the host's own cache of the disk, which cannot be seen from inside.
+
 ## Hosts differ more than builds do
 
 The same build gave 1,253, 1,593 and 1,925 thousand multiplexed on three quiet hosts, and its rate in RAM rose by 1.4 times within one sitting. One sitting in seven was useless for rates, because the host withheld up to eight cores.

@@ -59,7 +59,7 @@ spec:
     - metadata: {name: data}
       spec:
         accessModes: [ReadWriteOnce]
-        resources: {requests: {storage: 8Gi}}
+        resources: {requests: {storage: 6Gi}}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -24,10 +24,8 @@ use self::threads::Threads;
 use crate::{Area, Disk, Error, Excerpt, Extent, Pages, image_area_bytes, pieces};
 
 const MIB: u64 = 1 << 20;
-/// The index seldom has room to list more.
-const LONGEST_JOURNAL: u64 = 4096 * MIB;
-/// A first start fills so much of the journal with zeros, while `init` waits.
-const MOST_ZEROS: u64 = 512 * MIB;
+/// A first start fills it with zeros, while `init` waits. A longer one saves bytes, but is slower on virtual disks.
+const LONGEST_JOURNAL: u64 = 512 * MIB;
 const ALLOCATION_STEP: u64 = 16 * MIB;
 const READING_THREADS: usize = 7;
 /// A commit waits for whatever the disk has been given, so the image is given this much at a time...
@@ -266,7 +264,7 @@ fn allocate(draft: &Path, size: u64) -> Result<(), Error> {
         _ = rustix::fs::ioctl_setflags(File::open(draft)?, IFlags::NOCOW);
         create("image", image_area_bytes(size), 0)?;
         // The first write to an allocated block changes metadata, which would slow the first lap's commits.
-        create("journal", journal_bytes, journal_bytes.min(MOST_ZEROS))?;
+        create("journal", journal_bytes, journal_bytes)?;
         File::open(draft)?.sync_all()
     };
     build().map_err(failed("allocate the node's files in", draft))
