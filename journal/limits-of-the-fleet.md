@@ -49,7 +49,7 @@ Three alternating runs of 3 s on a quiet host, on its disk, with every answer ch
 
 **Wherever the disk decides, we had got worse,** though we wrote half the bytes. Comparisons with our own last build had hidden that. The release drew 1.9 to 2.3 GB/s from the disk that gave us 0.85 to 1.85.
 
-## The long journal was a mistake
+## The journal's length
 
 The release reuses a journal of 512 MiB. Ours was twice that, to save bytes, and half of it had never been written. Valkey, which always writes new blocks, had the same slow spells as we did.
 [`first-writes.patch`](../experiments/first-writes.patch) has the switches. These are uniform `SET`s in three alternating runs, on a host that often withheld cores, most of all from the third row.
@@ -62,6 +62,17 @@ The release reuses a journal of 512 MiB. Ours was twice that, to save bytes, and
 | 1 GiB, both filled with zeros, and no placing | 84, 146, 112 |
 
 So the journal is again at most 512 MiB. The third row changed two things, but filling the image did not save the fourth, and would make a large node's first start slow. We suspect the host's own cache of the disk, which cannot be seen from inside.
+
+The change alone was then timed on a quiet host whose disk had no slow spells:
+
+| | 9493c1a | 1 GiB (a3ef17a) | 512 MiB (8c135a9) |
+|---|---|---|---|
+| Only `SET`s | 215, 195, 210 | 292, 376, 402 | 300, 295, 284 |
+| Multiplexed | 2,291, 2,523, 2,250 | 2,599, 2,702, 2,718 | 2,745, 2,750, 2,511 |
+| Pooled | | | 583, 602, 592 |
+| `GET` p99 at 400,000, ms | 2.6, 2.8, 3.3 | 3.5, 3.1, 2.4 | 2.4, 2.8, 2.7 |
+
+**So on a good disk the short journal costs about a fifth of the pure writes.** We keep it, because the long one fell far below the release on two hosts of three. The short one alone has yet to be timed on such a host.
 
 ## Hosts differ more than builds do
 

@@ -24,7 +24,7 @@ use self::threads::Threads;
 use crate::{Area, Disk, Error, Excerpt, Extent, Pages, image_area_bytes, pieces};
 
 const MIB: u64 = 1 << 20;
-/// A first start fills it with zeros, while `init` waits. A longer one saves bytes, but is slower on virtual disks.
+/// A first start fills it with zeros, while `init` waits. A longer one saves bytes, but some disks are far slower with it.
 const LONGEST_JOURNAL: u64 = 512 * MIB;
 const ALLOCATION_STEP: u64 = 16 * MIB;
 const READING_THREADS: usize = 7;
