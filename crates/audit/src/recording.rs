@@ -13,6 +13,8 @@ use crate::record::{Record, tag};
 use crate::traffic::group_count;
 
 const READ_BACK_LIMIT: Duration = Duration::from_secs(60);
+/// A long run has thousands of groups. One reader could use up the limit on round trips that were all prompt.
+const READERS: usize = 8;
 
 pub struct Options {
     /// Where slot maps are fetched. Some may be down.
@@ -153,12 +155,22 @@ impl Recording {
 
     fn read_back(&self, record: &mut Record) {
         let deadline = Instant::now() + READ_BACK_LIMIT;
-        let mut reader = Client::new(&self.shared, self.shared.options.roles.len(), Role::Follower);
+        let shared = &*self.shared;
         let used = record.operations.iter().map(|operation| operation.group);
-        let mut groups: BTreeSet<u32> = (0..group_count(self.shared.elapsed())).chain(used).collect();
-        groups.retain(|&group| Instant::now() > deadline || !reader.read_back(group, deadline));
-        record.unreadable.extend(groups);
-        record.operations.extend(reader.operations);
+        let groups: BTreeSet<u32> = (0..group_count(shared.elapsed())).chain(used).collect();
+        let read_share = |share| {
+            let mut reader = Client::new(shared, shared.options.roles.len() + share, Role::Follower);
+            let mut groups = Vec::from_iter(groups.iter().copied().skip(share).step_by(READERS));
+            groups.retain(|&group| Instant::now() > deadline || !reader.read_back(group, deadline));
+            (groups, reader.operations)
+        };
+        thread::scope(|scope| {
+            for reader in Vec::from_iter((0..READERS).map(|share| scope.spawn(move || read_share(share)))) {
+                let (unreadable, operations) = reader.join().expect("a reader panicked");
+                record.unreadable.extend(unreadable);
+                record.operations.extend(operations);
+            }
+        });
     }
 }
 

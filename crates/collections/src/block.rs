@@ -131,6 +131,10 @@ pub fn bytes_of(entries: &[Entry<'_>]) -> usize {
     entries.iter().map(Entry::bytes).sum()
 }
 
+pub fn name_no_page(entries: &[Entry<'_>]) -> bool {
+    entries.iter().all(|entry| entry.effect.0 & Effect::NAMES_PAGE == 0)
+}
+
 pub fn encode(entries: &[Entry<'_>]) -> Vec<u8> {
     let mut builder = Builder::after(Vec::with_capacity(bytes_of(entries) + 2));
     entries.iter().for_each(|&entry| builder.push(entry));

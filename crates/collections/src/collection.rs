@@ -1,13 +1,13 @@
 //! One command's view of a collection.
 
 use std::collections::btree_map;
-use std::ops::Range;
 
 use crate::block::{Entry, Key};
-use crate::changes::{Change, Changes, borrowed, entry_of, owned};
+use crate::changes::{Change, Changes, entry_of, owned};
 use crate::head::{Counts, Head};
 use crate::pages::{Misses, gather};
 use crate::tree::Tree;
+use crate::trim::Trim;
 use crate::{Cursor, Direction, Error, KeyBuffer, MAPS, Map, Pages, Result};
 
 const PROBED_ONE_IN: usize = 8;
@@ -19,19 +19,20 @@ pub struct Collection<'a> {
     pub(crate) counts: Counts,
     meta: Option<KeyBuffer>,
     pub(crate) changes: Changes,
-    has_removed: bool,
-    has_put: bool,
+    pub(crate) trim: Trim,
+    pub(crate) has_removed: bool,
+    pub(crate) has_put: bool,
 }
 
 /// A key's state before a change.
 #[derive(Clone, Copy)]
-struct Before {
+pub(crate) struct Before {
     is_present: bool,
     page: Option<u32>,
 }
 
 impl Before {
-    fn of(entry: Option<Entry<'_>>) -> Result<Before> {
+    pub fn of(entry: Option<Entry<'_>>) -> Result<Before> {
         Ok(Before { is_present: entry.is_some(), page: entry.map_or(Ok(None), |entry| entry.page())? })
     }
 }
@@ -62,6 +63,7 @@ impl<'a> Collection<'a> {
             counts: head.counts,
             meta: None,
             changes: Changes::new(),
+            trim: Trim::default(),
             has_removed: false,
             has_put: false,
         }
@@ -69,6 +71,7 @@ impl<'a> Collection<'a> {
 
     #[inline]
     pub(crate) fn tree(&self) -> Tree<'a> {
+        assert!(self.trim.is_empty(), "T14: a trim is the last use of the keys");
         let (collection, root) =
             self.head.paging.map_or((0, &[][..]), |paging| (paging.extent.collection, paging.root));
         Tree { pages: self.pages, collection, root, is_patient: true }
@@ -92,12 +95,17 @@ impl<'a> Collection<'a> {
         self.has_removed || self.has_put || self.meta() != self.head.meta
     }
 
+    /// T9: whether each removal may write a whole leaf again.
+    pub fn are_removals_dear(&self) -> bool {
+        self.head.paging.is_some() && self.pages.is_short_of_room()
+    }
+
     pub(crate) fn only_removes(&self) -> bool {
         self.has_removed && !self.has_put
     }
 
     #[inline]
-    fn find(&self, map: Map, key: &[u8]) -> Result<Option<Entry<'_>>> {
+    pub(crate) fn find(&self, map: Map, key: &[u8]) -> Result<Option<Entry<'_>>> {
         self.find_in(self.tree(), map, key)
     }
 
@@ -129,11 +137,27 @@ impl<'a> Collection<'a> {
     /// Asks for the pages of all these keys at once. Otherwise a command that names many would be run again
     /// for each. It costs nothing if the collection has no pages, or if there is one key.
     pub fn prefetch(&self, map: Map, keys: impl Iterator<Item = impl AsRef<[u8]>>) -> Result<()> {
+        self.prefetch_with(map, keys, true)
+    }
+
+    /// The same, without their long values.
+    pub fn prefetch_keys(&self, map: Map, keys: impl Iterator<Item = impl AsRef<[u8]>>) -> Result<()> {
+        self.prefetch_with(map, keys, false)
+    }
+
+    fn prefetch_with(
+        &self,
+        map: Map,
+        keys: impl Iterator<Item = impl AsRef<[u8]>>,
+        values: bool,
+    ) -> Result<()> {
         if self.head.paging.is_none() || keys.size_hint().1 == Some(1) {
             return Ok(());
         }
         let (tree, mut keys) = (self.tree().impatient(), Vec::from_iter(keys));
-        let get = |key: &[u8]| self.find_in(tree, map, key)?.map(|entry| tree.value_of(entry)).transpose();
+        let get = |key: &[u8]| {
+            self.find_in(tree, map, key)?.filter(|_| values).map(|entry| tree.value_of(entry)).transpose()
+        };
         // Looking up all of them twice is a waste if their pages are loaded, which a few are enough to show.
         let mut misses = Misses::default();
         keys.iter().step_by(PROBED_ONE_IN).try_for_each(|key| misses.note(get(key.as_ref())).map(drop))?;
@@ -201,66 +225,8 @@ impl<'a> Collection<'a> {
         self.change(Key { map, bytes: key }, Before { is_present: true, page: None }, Some(value))
     }
 
-    /// Returns how many there were. If they are most of the collection, it takes time only for the rest.
-    pub fn remove_ranks(&mut self, map: Map, ranks: Range<u64>) -> Result<u64> {
-        let ranks = ranks.start..ranks.end.max(ranks.start);
-        self.divide(map, [0..ranks.start, ranks.end..u64::MAX], [ranks, 0..0])
-    }
-
-    /// The same for all the other ranks.
-    pub fn keep_ranks(&mut self, map: Map, ranks: Range<u64>) -> Result<u64> {
-        let ranks = ranks.start..ranks.end.max(ranks.start);
-        self.divide(map, [ranks.clone(), 0..0], [0..ranks.start, ranks.end..u64::MAX])
-    }
-
-    fn divide(&mut self, map: Map, kept: [Range<u64>; 2], removed: [Range<u64>; 2]) -> Result<u64> {
-        let count =
-            removed.iter().map(|ranks| ranks.end.min(self.len(map)).saturating_sub(ranks.start)).sum();
-        if count > 0 && self.is_quicker_to_rebuild(self.entries() - count) {
-            let kept_in = |other| if other == map { kept.clone() } else { [0..u64::MAX, 0..0] };
-            let mut kept = Vec::new();
-            for (map, ranks) in (0..MAPS as Map).flat_map(|map| kept_in(map).map(|ranks| (map, ranks))) {
-                for pair in self.ranks(map, ranks, Direction::Up)? {
-                    kept.push((map, KeyBuffer::from_slice(pair?.0), KeyBuffer::from_slice(pair?.1)));
-                }
-            }
-            return self.keep_only(kept).map(|()| count);
-        }
-        let mut doomed = Vec::new();
-        for ranks in removed {
-            for entry in self.ranks(map, ranks, Direction::Up)?.entries() {
-                doomed.push((owned(entry?.key), Before::of(Some(entry?))?));
-            }
-        }
-        for (key, before) in doomed {
-            self.change(borrowed(&key), before, None)?;
-        }
-        Ok(count)
-    }
-
-    /// The bounds are those of [`Self::range`]. Returns how many there were.
-    pub fn remove_range(&mut self, map: Map, start: &[u8], end: Option<&[u8]>) -> Result<u64> {
-        let end = end.map_or(Ok(self.len(map)), |end| self.rank(map, end))?;
-        self.remove_ranks(map, self.rank(map, start)?..end)
-    }
-
-    /// Whether to [keep only](Self::keep_only) this many entries, rather than remove the others one by one.
-    pub fn is_quicker_to_rebuild(&self, kept: u64) -> bool {
-        let removes = |for_each: u64| self.entries() >= kept.saturating_mul(for_each + 1);
-        // They are stored twice until the old pages have been reaped.
-        self.head.paging.is_some() && removes(2) && (removes(100) || !self.pages.is_short_of_room())
-    }
-
-    /// Removes all but these entries, which it has, and leaves all its pages to be reaped (T7).
-    pub fn keep_only(&mut self, entries: Vec<(Map, KeyBuffer, KeyBuffer)>) -> Result<()> {
-        let mut rebuilt = Collection::new(self.pages);
-        rebuilt.set_meta(self.meta());
-        entries.into_iter().try_for_each(|(map, key, value)| rebuilt.put_new(map, &key, &value))?;
-        *self = Collection { has_removed: true, has_put: self.has_put, ..rebuilt };
-        Ok(())
-    }
-
-    fn change(&mut self, key: Key<'_>, before: Before, value: Option<&[u8]>) -> Result<()> {
+    pub(crate) fn change(&mut self, key: Key<'_>, before: Before, value: Option<&[u8]>) -> Result<()> {
+        assert!(self.trim.is_empty(), "T14: a trim is the last use of the keys");
         self.pages.work(key.bytes.len() + value.map_or(0, <[u8]>::len))?;
         let count = &mut self.counts[usize::from(key.map)];
         let added = i32::from(value.is_some()) - i32::from(before.is_present);

@@ -46,6 +46,14 @@ impl Direction {
     }
 }
 
+/// How much of an entry its taker may keep. A command is charged only for that.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Use {
+    None,
+    Key,
+    Value,
+}
+
 /// A block that has had entries for the present leaf.
 #[derive(Clone)]
 struct Source<'a> {
@@ -129,24 +137,29 @@ impl<'a> Cursor<'a> {
     }
 
     pub(crate) fn entries(mut self) -> impl Iterator<Item = Result<Entry<'a>>> {
-        iter::from_fn(move || self.give(false, |_, entry| Ok(entry)))
+        iter::from_fn(move || self.give(Use::Key, |_, entry| Ok(entry)))
+    }
+
+    /// For entries of which nothing is kept.
+    pub(crate) fn glances(mut self) -> impl Iterator<Item = Result<Entry<'a>>> {
+        iter::from_fn(move || self.give(Use::None, |_, entry| Ok(entry)))
     }
 
     /// Returns the last of these keys, which the counts have promised.
     pub(crate) fn pass_over(&mut self, count: u64) -> Result<Option<Key<'a>>> {
         (0..count).try_fold(None, |_, _| {
-            self.give(false, |_, entry| Ok(entry.key)).ok_or(Error::Damaged)?.map(Some)
+            self.give(Use::None, |_, entry| Ok(entry.key)).ok_or(Error::Damaged)?.map(Some)
         })
     }
 
     #[inline]
     fn give<T>(
         &mut self,
-        with_values: bool,
+        used: Use,
         convert: impl Fn(&Tree<'a>, Entry<'a>) -> Result<T>,
     ) -> Option<Result<T>> {
         self.left = self.left.checked_sub(1)?;
-        let outcome = self.try_to_give(with_values, convert);
+        let outcome = self.try_to_give(used, convert);
         self.given += 1;
         outcome.inspect_err(|_| self.left = 0).transpose()
     }
@@ -154,9 +167,10 @@ impl<'a> Cursor<'a> {
     #[inline]
     fn try_to_give<T>(
         &mut self,
-        with_values: bool,
+        used: Use,
         convert: impl Fn(&Tree<'a>, Entry<'a>) -> Result<T>,
     ) -> Result<Option<T>> {
+        let with_values = used == Use::Value;
         let entry = loop {
             match self.step() {
                 Err(Error::Missing) => self.wait(with_values)?,
@@ -164,7 +178,10 @@ impl<'a> Cursor<'a> {
             }
         };
         let Some(entry) = entry else { return if self.is_counted { Err(Error::Damaged) } else { Ok(None) } };
-        self.tree.pages.work(entry.bytes())?;
+        match used {
+            Use::None => self.tree.pages.search(1)?,
+            Use::Key | Use::Value => self.tree.pages.work(entry.bytes())?,
+        }
         loop {
             match convert(&self.tree, entry) {
                 Err(Error::Missing) => self.wait(with_values)?,
@@ -354,6 +371,6 @@ impl<'a> Iterator for Cursor<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Result<Pair<'a>>> {
-        self.give(true, |tree, entry| Ok((entry.key.bytes, tree.value_of(entry)?)))
+        self.give(Use::Value, |tree, entry| Ok((entry.key.bytes, tree.value_of(entry)?)))
     }
 }

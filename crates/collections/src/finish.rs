@@ -10,11 +10,27 @@ use crate::merge::{Merged, Merger};
 use crate::numbers::Writer;
 use crate::pages::gather;
 use crate::tree::Tree;
+use crate::trim::Trim;
 use crate::{Collection, Error, PageId, Pages, Result, Shape, varint};
 
 /// A branch must have room for two keys besides its links.
 const KEYS_IN_RECORD: usize = 4;
 const COPIED_AT_ONCE: usize = 256;
+/// T15: by this much a removal may lengthen buffers, which later ones empty.
+const SLACK_BYTES: usize = 4 << 10;
+/// And by this part of a tree, whose branches take turns to be merged (T5).
+const SLACK_ONE_IN: usize = 128;
+
+/// Why a value is stored again, from the least that a client can notice to the most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cause {
+    /// It holds just what it did.
+    #[default]
+    Upkeep,
+    /// It has lost only fields whose deadlines have passed, as any copy of it will.
+    Expiry,
+    Command,
+}
 
 /// What to store, all at once or not at all (T4).
 pub struct Update {
@@ -22,13 +38,14 @@ pub struct Update {
     /// `None` deletes the page. A collection that the new head no longer names has none here: its pages are
     /// left to be reaped (T7).
     pub pages: Vec<(PageId, Option<Bytes>)>,
-    /// It adds and replaces no entry, so a full pool should take it.
+    /// T15: it adds and replaces no entry, and stores about as much as it frees at most. So a full pool should take it.
     pub only_removes: bool,
+    pub cause: Cause,
 }
 
 impl Update {
     fn of(head: Vec<u8>, pages: Vec<(PageId, Option<Bytes>)>) -> Update {
-        Update { head: head.into(), pages, only_removes: false }
+        Update { head: head.into(), pages, only_removes: false, cause: Cause::Command }
     }
 }
 
@@ -36,7 +53,7 @@ impl Collection<'_> {
     /// A command on several collections finishes them all before it stores any.
     pub fn finish(mut self) -> Result<Update> {
         let (shape, limit) =
-            (self.pages.shape().for_change(total(&self.counts), false), self.pages.max_record_bytes());
+            (self.pages.shape().for_change(total(&self.counts)), self.pages.max_record_bytes());
         let (mut changed_bytes, mut has_long_value) = (0, false);
         for change in &self.changes {
             let entry = entry_of(change);
@@ -51,19 +68,23 @@ impl Collection<'_> {
             has_long_value |= shape.is_long(entry) || change.1.old_page.is_some();
         }
         let most_bytes = self.head.block.bytes() + changed_bytes;
-        let update = match self.head.paging {
-            Some(_) if total(&self.counts) == 0 => self.without_pages(&[]),
-            Some(_) if has_long_value || most_bytes > shape.head_buffer_bytes => {
-                self.with_pages(self.tree())?
+        let trim = &std::mem::take(&mut self.trim);
+        let head_buffer_bytes = self.shape().head_buffer_bytes;
+        let (update, growth) = match self.head.paging {
+            Some(_) if total(&self.counts) == 0 => (self.without_pages(&[]), 0),
+            Some(_) if has_long_value || !trim.is_empty() || most_bytes > head_buffer_bytes => {
+                self.with_pages(self.tree(), trim)?
             }
-            Some(_) => self.in_head(most_bytes)?,
+            Some(_) => (self.in_head(most_bytes)?, 0),
             None => {
                 let update = self.in_head(most_bytes)?;
-                let fits =
-                    update.head.len() <= shape.most_inline_bytes.min(shape.inline_bytes + changed_bytes);
+                // T15: pages would take more room than a head that has only shrunk.
+                let fits = !self.has_put && self.head.block.len() > 0
+                    || update.head.len() <= shape.most_inline_bytes.min(shape.inline_bytes + changed_bytes);
                 match (!fits).then(|| self.pages.new_collection()).flatten() {
-                    Some(collection) => self.with_pages(Tree { collection, ..self.tree() })?,
-                    None => update,
+                    // If that only removes, it is a copy of the few entries that a large collection has left.
+                    Some(collection) => (self.with_pages(Tree { collection, ..self.tree() }, trim)?.0, 0),
+                    None => (update, 0),
                 }
             }
         };
@@ -72,7 +93,8 @@ impl Collection<'_> {
         }
         // Freeing a great many takes long too.
         std::mem::take(&mut self.changes).into_iter().try_for_each(|_| self.pages.search(1))?;
-        Ok(Update { only_removes: self.only_removes(), ..update })
+        let slack = || SLACK_BYTES + self.tree_bytes().unwrap_or(0) / SLACK_ONE_IN;
+        Ok(Update { only_removes: self.only_removes() && (growth == 0 || growth <= slack()), ..update })
     }
 
     /// A copy of the collection with this head, which shares no page with it.
@@ -146,9 +168,24 @@ impl Collection<'_> {
         Update::of(builder.finish(), pages)
     }
 
-    fn with_pages(&self, tree: Tree<'_>) -> Result<Update> {
-        let frees_room = self.only_removes() && self.pages.is_short_of_room();
-        let shape = self.pages.shape().for_change(total(&self.counts), frees_room);
+    #[inline]
+    fn shape(&self) -> Shape {
+        let shape = self.pages.shape().for_change(total(&self.counts));
+        if !self.only_removes() || !self.are_removals_dear() {
+            return shape;
+        }
+        // The pages of long values pay for their removals' room in a buffer.
+        let is_paid = self.changes.values().all(|change| change.old_page.is_some());
+        shape.for_freeing(self.tree_bytes().filter(|_| !is_paid))
+    }
+
+    fn tree_bytes(&self) -> Option<usize> {
+        Some(self.tree().root().ok()??.link.bytes())
+    }
+
+    /// With about how many bytes more it stores than it frees.
+    fn with_pages(&self, tree: Tree<'_>, trim: &Trim) -> Result<(Update, usize)> {
+        let shape = self.shape();
         let mut writer = Writer::new(tree, self.head.paging)?;
         let buffer = self.buffer(&mut writer, &shape)?;
         let buffered = Block::open(&buffer)?;
@@ -158,17 +195,19 @@ impl Collection<'_> {
             entries.push(entry?);
         }
         let mut root = tree.root()?;
-        if buffer.len() > shape.head_buffer_bytes {
-            match (Merger { writer: &mut writer, shape: &shape })
+        if buffer.len() > shape.head_buffer_bytes || !trim.is_empty() {
+            match (Merger { writer: &mut writer, shape: &shape, trim })
                 .apply(root, &std::mem::take(&mut entries))?
             {
-                Merged::Few(entries) => return Ok(self.without_pages(&entries)),
+                // A mirror that was loaded in parts may be a false one.
+                merged if merged.count() != total(&self.counts) => return Err(Error::Damaged),
+                Merged::Few(entries) => return Ok((self.without_pages(&entries), 0)),
                 Merged::Tree(merged) => root = merged,
             }
         }
         let (root, written) = (root.as_ref().map_or(Vec::new(), Root::encode), writer.finish()?);
         let paging = Paging { extent: written.extent, root: &root, free: &written.free };
-        Ok(self.update(Some(paging), &entries, written.pages))
+        Ok((self.update(Some(paging), &entries, written.pages), written.growth))
     }
 
     /// The head's entries and the changes as one block, with each long value moved to a page.
@@ -180,7 +219,8 @@ impl Collection<'_> {
                 // The entry that names the page can stay as it is.
                 Some(page) if shape.is_long(change) => writer.replace(page, change.value.to_vec())?,
                 _ => {
-                    page.inspect(|&page| writer.free(page));
+                    page.inspect(|&page| writer.free(page))
+                        .inspect(|_| writer.note_dead(shape.short_replacement_bytes));
                     changes.push(change);
                 }
             }

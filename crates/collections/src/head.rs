@@ -51,7 +51,17 @@ pub struct Head<'a> {
 impl<'a> Head<'a> {
     #[inline]
     pub fn decode(mut bytes: &'a [u8]) -> Result<Head<'a>> {
-        let rest = &mut bytes;
+        let head = Head::take_start(&mut bytes)?;
+        let block = Block::open(bytes)?;
+        if head.paging.is_none() && total(&head.counts) != block.len() as u64 {
+            return Err(Error::Damaged);
+        }
+        Ok(Head { block, ..head })
+    }
+
+    /// All but its block.
+    #[inline(always)]
+    pub fn take_start(rest: &mut &'a [u8]) -> Result<Head<'a>> {
         let paging = match take_extent(rest) {
             Some(extent) => {
                 Some(Paging { extent, root: varint::take_slice(rest)?, free: varint::take_slice(rest)? })
@@ -63,11 +73,7 @@ impl<'a> Head<'a> {
         for count in counts.get_mut(..varint::take(rest)? as usize).ok_or(Error::Damaged)? {
             *count = varint::take(rest)?;
         }
-        let (meta, block) = (varint::take_slice(rest)?, Block::open(rest)?);
-        if paging.is_none() && total(&counts) != block.len() as u64 {
-            return Err(Error::Damaged);
-        }
-        Ok(Head { paging, counts, meta, block })
+        Ok(Head { paging, counts, meta: varint::take_slice(rest)?, block: Block::default() })
     }
 }
 

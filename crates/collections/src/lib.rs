@@ -16,6 +16,7 @@ mod collection;
 mod cursor;
 mod finish;
 mod head;
+mod lifetime;
 mod link;
 mod merge;
 mod numbers;
@@ -27,16 +28,21 @@ mod scan;
 mod shape;
 pub mod testing;
 mod tree;
+mod trim;
 mod varint;
 mod verify;
 
 pub use collection::Collection;
 pub use cursor::{Cursor, Direction, Pair};
-pub use finish::Update;
+pub use finish::{Cause, Update};
 pub use head::{Extent, VERSION, extent_of};
+pub use lifetime::{
+    Expiry, FADING_HASH, Lifetime, MAPPED_HASH, Summary, UNFINISHED, may_have_field_deadlines,
+};
 pub use pages::{Inline, Memo, Misses, PageId, Pages};
 pub use scan::{member_of, scattered};
 pub use shape::Shape;
+pub use trim::Mirror;
 pub use verify::{Census, Verification};
 
 /// A map's number in its collection, below [`MAPS`]. The numbers are stored.

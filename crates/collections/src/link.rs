@@ -18,7 +18,11 @@ pub struct Link {
     /// The mean size of those entries.
     pub entry_bytes: u32,
     pub page: u32,
+    /// Even.
     pub capacity_bytes: u32,
+    /// It is a leaf whose own entries name no page (T14). That says nothing of its runs, since a release that does not know
+    /// this bit keeps it as it adds to them.
+    pub is_plain: bool,
     pub buffered_bytes: u32,
     pub runs: Runs,
 }
@@ -54,15 +58,29 @@ impl Link {
     #[inline]
     pub fn decode(mut bytes: &[u8]) -> Result<Link> {
         let rest = &mut bytes;
+        let (count, merged_count) = (varint::take(rest)?, varint::take(rest)?);
+        let (entry_bytes, page, capacity) = (varint::take(rest)?, varint::take(rest)?, varint::take(rest)?);
         Ok(Link {
-            count: varint::take(rest)?,
-            merged_count: varint::take(rest)?,
-            entry_bytes: varint::take(rest)?,
-            page: varint::take(rest)?,
-            capacity_bytes: varint::take(rest)?,
+            count,
+            merged_count,
+            entry_bytes,
+            page,
+            capacity_bytes: capacity & !1,
+            is_plain: capacity & 1 != 0,
             buffered_bytes: varint::take(rest)?,
             runs: Runs(SmallVec::from_slice(rest)),
         })
+    }
+
+    /// About how much its entries took when the node was written.
+    pub fn bytes(&self) -> usize {
+        self.merged_count as usize * self.entry_bytes as usize
+    }
+
+    /// Its runs and its node.
+    #[inline]
+    pub fn pages(&self) -> impl Iterator<Item = u32> {
+        self.runs.iter().chain([self.page])
     }
 
     #[inline]
@@ -76,7 +94,7 @@ impl Link {
             self.merged_count,
             self.entry_bytes,
             self.page,
-            self.capacity_bytes,
+            self.capacity_bytes & !1 | u32::from(self.is_plain),
             self.buffered_bytes,
         ];
         fields.into_iter().for_each(|field| varint::put(out, field));

@@ -8,17 +8,21 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use crate::block::{self, Block, Builder, Effect, Entry, Key, bytes_of};
+use crate::block::{self, Block, Builder, Effect, Entry, Key, bytes_of, name_no_page};
 use crate::link::{Link, Root};
 use crate::numbers::Writer;
 use crate::pages::gather;
 use crate::run::Run;
+use crate::tree::Span;
+use crate::trim::Trim;
 use crate::{Error, Result, Shape};
 
 /// Of a link, as a guess for cutting a branch.
 const LINK_BYTES: usize = 16;
 /// Passing over this many counts as searching a page.
 const ENTRIES_LIKE_A_SEARCH: usize = 4;
+/// Counted for each page that a trim deletes. The store cannot pause while it saves them, so their number must be bounded.
+pub const DELETION_BYTES: usize = 768;
 
 struct Child<'a> {
     /// Ignored for a branch's first child, which starts where the branch does.
@@ -61,6 +65,23 @@ pub enum Merged<'a> {
     Few(Vec<Entry<'a>>),
 }
 
+impl Merged<'_> {
+    pub fn count(&self) -> u64 {
+        match self {
+            Merged::Tree(root) => root.as_ref().map_or(0, |root| root.link.count.into()),
+            Merged::Few(entries) => entries.len() as u64,
+        }
+    }
+}
+
+/// A child's part in its parent's merge.
+struct Share<'a, 'c> {
+    urge: Urge,
+    child: Child<'a>,
+    span: Span<'a>,
+    changes: &'c [Entry<'a>],
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Urge {
     None,
@@ -74,17 +95,18 @@ enum Urge {
 pub struct Merger<'a, 'w> {
     pub writer: &'w mut Writer<'a>,
     pub shape: &'w Shape,
+    pub trim: &'w Trim,
 }
 
 impl<'a> Merger<'a, '_> {
     pub fn apply(&mut self, root: Option<Root>, changes: &[Entry<'a>]) -> Result<Merged<'a>> {
         let (mut node, mut height) = match root {
-            None => (Node::Leaf(changes.to_vec()), 0),
-            Some(mut root) if self.urge(&root.link, root.height, changes)? == Urge::None => {
+            None => (self.trimmed_leaf(changes.to_vec())?, 0),
+            Some(mut root) if self.urge(&root.link, root.height, Span::default(), changes)? == Urge::None => {
                 self.buffer(&mut root.link, changes)?;
                 return Ok(Merged::Tree(Some(root)));
             }
-            Some(root) => (self.merge(&root.link, root.height, changes)?, root.height),
+            Some(root) => (self.merge(&root.link, root.height, Span::default(), changes)?, root.height),
         };
         loop {
             let mut children = Vec::new();
@@ -103,11 +125,10 @@ impl<'a> Merger<'a, '_> {
     }
 
     fn fits_head(&self, entries: &[Entry<'_>]) -> bool {
-        bytes_of(entries) <= self.shape.inline_bytes / 2
-            && entries.iter().all(|entry| entry.page() == Ok(None))
+        bytes_of(entries) <= self.shape.inline_bytes / 2 && name_no_page(entries)
     }
 
-    fn urge(&self, link: &Link, height: u8, changes: &[Entry<'_>]) -> Result<Urge> {
+    fn urge(&self, link: &Link, height: u8, span: Span<'_>, changes: &[Entry<'_>]) -> Result<Urge> {
         let (count, bytes) = (count_after(link, changes)?, link.buffered_bytes as usize + bytes_of(changes));
         let most_bytes = self.shape.most_buffer_bytes.min(self.writer.tree.pages.max_record_bytes() / 2);
         // A removal is short, but keeps the room of a whole entry from being freed.
@@ -117,10 +138,11 @@ impl<'a> Merger<'a, '_> {
         } else {
             self.shape.branch_buffer_bytes(self.shape.fanout)
         };
-        Ok(if count == 0 || bytes > most_bytes {
+        Ok(if count == 0 || bytes > most_bytes || self.trim.concerns(span) {
             Urge::Now
         } else if count <= link.merged_count / 2 {
-            Urge::Wasteful
+            // T16: no later change may come to free its room.
+            if self.writer.dead_bytes < self.shape.eager_bytes { Urge::Now } else { Urge::Wasteful }
         } else if bytes.max(dead_bytes) > capacity.min(link.capacity_bytes as usize) {
             Urge::Due(bytes.max(dead_bytes))
         } else {
@@ -141,6 +163,7 @@ impl<'a> Merger<'a, '_> {
             .filter(|_| bytes < link.runs.len().saturating_mul(self.shape.run_bytes_for(link)))
         {
             let longer = Run::encode(&combine([run.block()?], changes)?, run.older_directory()?);
+            self.writer.note_dead(self.writer.tree.page(page)?.len());
             self.writer.replace(page, longer)?;
         } else {
             let run = Run::encode(changes, newest.map_or(&[], |run| run.directory));
@@ -151,49 +174,97 @@ impl<'a> Merger<'a, '_> {
         Ok(())
     }
 
-    /// Frees the node's pages, and returns what it holds once its buffer and `changes` are applied.
-    fn merge(&mut self, link: &Link, height: u8, changes: &[Entry<'a>]) -> Result<Node<'a>> {
+    fn is_dropped_unread(&self, link: &Link, span: Span<'_>, changes: &[Entry<'_>]) -> bool {
+        self.trim.covers(span) && link.is_plain && link.runs.len() == 0 && name_no_page(changes)
+    }
+
+    /// Frees the node's pages, and returns what it holds once its buffer, `changes` and the trim are applied.
+    fn merge(&mut self, link: &Link, height: u8, span: Span<'a>, changes: &[Entry<'a>]) -> Result<Node<'a>> {
+        if self.is_dropped_unread(link, span, changes) {
+            self.writer.note_dead(link.bytes());
+            return link
+                .pages()
+                .try_for_each(|page| self.free_trimmed(page))
+                .map(|()| Node::Leaf(Vec::new()));
+        }
         let mut blocks = Vec::with_capacity(link.runs.len() + 1);
         let node = self.writer.tree.open(link, |run| {
             blocks.push(run);
             Ok(())
         })?;
-        link.runs.iter().chain([link.page]).for_each(|page| self.writer.free(page));
+        for page in link.pages() {
+            self.writer.note_dead(self.writer.tree.page(page)?.len());
+            self.writer.free(page);
+        }
         self.writer.tree.pages.search(node.len().max(changes.len()) / ENTRIES_LIKE_A_SEARCH)?;
         if height > 0 {
-            return self.deal(node, height - 1, &combine(blocks.into_iter().rev(), changes)?);
+            return self.deal(node, height - 1, span, &combine(blocks.into_iter().rev(), changes)?);
         }
         let entries = combine([node].into_iter().chain(blocks.into_iter().rev()), changes)?;
         let is_sound = entries.len() == count_after(link, changes)? as usize
             && entries.iter().all(|entry| !entry.effect.was_present());
-        if is_sound { Ok(Node::Leaf(entries)) } else { Err(Error::Damaged) }
+        if is_sound { self.trimmed_leaf(entries) } else { Err(Error::Damaged) }
+    }
+
+    /// No buffer above has anything for these keys, so the pages that they name are still theirs.
+    fn trimmed_leaf(&mut self, entries: Vec<Entry<'a>>) -> Result<Node<'a>> {
+        if self.trim.is_empty() {
+            return Ok(Node::Leaf(entries));
+        }
+        let mut kept = Vec::with_capacity(entries.len());
+        for entry in entries {
+            if !self.trim.removes(entry, &self.writer.tree)? {
+                kept.push(entry);
+            } else if let Some(page) = entry.page()? {
+                self.free_trimmed(page)?;
+            }
+        }
+        Ok(Node::Leaf(kept))
+    }
+
+    fn free_trimmed(&mut self, page: u32) -> Result<()> {
+        self.writer.free(page);
+        self.writer.tree.pages.work(DELETION_BYTES)
     }
 
     /// Gives each of a branch's children, which are of this height, its share of the changes.
-    fn deal(&mut self, branch: Block<'a>, height: u8, mut changes: &[Entry<'a>]) -> Result<Node<'a>> {
+    fn deal(
+        &mut self,
+        branch: Block<'a>,
+        height: u8,
+        span: Span<'a>,
+        mut changes: &[Entry<'a>],
+    ) -> Result<Node<'a>> {
         let mut shares = Vec::with_capacity(branch.len());
         for index in (0..branch.len()).rev() {
             let entry = branch.entry(index)?;
             let first = if index == 0 { 0 } else { changes.partition_point(|change| change.key < entry.key) };
             let share = changes.split_off(first..).expect("it is within them");
-            let link = Link::decode(entry.value)?;
-            shares.push((self.urge(&link, height, share)?, Child { start: entry.key, link }, share));
+            let (link, mut span) = (Link::decode(entry.value)?, span);
+            if !self.trim.is_empty() {
+                span.narrow(&branch, index)?;
+            }
+            let urge = self.urge(&link, height, span, share)?;
+            shares.push(Share { urge, child: Child { start: entry.key, link }, span, changes: share });
         }
         shares.reverse();
-        let reached = shares.iter().filter(|(_, _, share)| !share.is_empty()).count();
+        let reached = shares.iter().filter(|share| !share.changes.is_empty()).count();
         // T5: branches fill together, so merging all that are due would go through the whole tree at once.
-        let most_urgent = (0..shares.len()).max_by_key(|&index| shares[index].0);
+        let most_urgent = (0..shares.len()).max_by_key(|&index| shares[index].urge);
 
         let is_merged = |index, urge| {
             urge == Urge::Now || urge != Urge::None && (height == 0 || most_urgent == Some(index))
         };
         let tree = self.writer.tree.impatient();
         gather(tree.pages, |misses| {
-            shares.iter().enumerate().try_for_each(|(index, (urge, Child { link, .. }, share))| {
-                if is_merged(index, *urge) {
+            shares.iter().enumerate().try_for_each(|(index, share)| {
+                let link = &share.child.link;
+                if self.is_dropped_unread(link, share.span, share.changes) {
+                    Ok(())
+                } else if is_merged(index, share.urge) {
                     misses.note(tree.open(link, |_| Ok(()))).map(drop)
                 } else {
-                    let newest = link.runs.iter().next().filter(|_| !share.is_empty());
+                    let newest = link.runs.iter().next().filter(|_| !share.changes.is_empty());
                     newest.map_or(Ok(()), |run| misses.note(tree.page(run)).map(drop))
                 }
             })
@@ -201,13 +272,13 @@ impl<'a> Merger<'a, '_> {
 
         let (mut children, count) = (Vec::with_capacity(shares.len() + 1), shares.len());
         let mut thin: Option<(Key<'a>, Node<'a>)> = None;
-        for (index, (urge, mut child, share)) in shares.into_iter().enumerate() {
+        for (index, Share { urge, mut child, span, changes }) in shares.into_iter().enumerate() {
             if thin.is_none() && !is_merged(index, urge) {
-                self.buffer(&mut child.link, share)?;
+                self.buffer(&mut child.link, changes)?;
                 children.push(child);
                 continue;
             }
-            let merged = self.merge(&child.link, height, share)?;
+            let merged = self.merge(&child.link, height, span, changes)?;
             let (start, node) = match thin.take() {
                 None => (child.start, merged),
                 Some((start, mut node)) => {
@@ -229,7 +300,7 @@ impl<'a> Merger<'a, '_> {
     /// Cuts the node into as many as its size calls for, which may be none.
     fn write(&mut self, start: Key<'a>, node: Node<'a>, out: &mut Vec<Child<'a>>) -> Result<()> {
         let (shape, half_record) = (self.shape, self.writer.tree.pages.max_record_bytes() / 2);
-        let mut add = |start, page, count: u32, bytes: u64, capacity: usize| {
+        let mut add = |start, page, count: u32, bytes: u64, capacity: usize, is_plain| {
             let (page, capacity_bytes) = (self.writer.add(page)?, capacity as u32);
             let (entry_bytes, runs) = ((bytes / u64::from(count.max(1))) as u32, Default::default());
             let link = Link {
@@ -238,6 +309,7 @@ impl<'a> Merger<'a, '_> {
                 entry_bytes,
                 page,
                 capacity_bytes,
+                is_plain,
                 buffered_bytes: 0,
                 runs,
             };
@@ -257,6 +329,7 @@ impl<'a> Merger<'a, '_> {
                         piece.len() as u32,
                         bytes_of(piece) as u64,
                         shape.leaf_buffer_bytes,
+                        name_no_page(piece),
                     )
                 })
             }
@@ -273,7 +346,7 @@ impl<'a> Merger<'a, '_> {
                     let bytes = piece
                         .iter()
                         .map(|child| u64::from(child.link.count) * u64::from(child.link.entry_bytes));
-                    add(start, encode_branch(piece), count, bytes.sum(), capacity)
+                    add(start, encode_branch(piece), count, bytes.sum(), capacity, false)
                 })
             }
         }

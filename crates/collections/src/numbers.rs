@@ -13,6 +13,10 @@ use crate::{Error, PageId, Result, varint};
 
 const MOST_IN_HEAD: usize = 32;
 const MOST_IN_PAGE: usize = 512;
+/// What storing a page takes besides its bytes, about.
+const RECORD_BYTES: usize = 48;
+/// Pages that are written again grow by up to this part, as they split.
+const SPLITTING_ONE_IN: usize = 32;
 
 #[derive(Default)]
 pub struct FreeList {
@@ -51,6 +55,9 @@ pub struct Writer<'a> {
     bound: u32,
     free: FreeList,
     written: BTreeMap<u32, Option<Bytes>>,
+    stored_bytes: usize,
+    /// Of the pages that it has freed or replaced, as far as is known.
+    pub dead_bytes: usize,
 }
 
 /// What is left of a [`Writer`].
@@ -58,6 +65,8 @@ pub struct Written {
     pub extent: Extent,
     pub free: Vec<u8>,
     pub pages: Vec<(PageId, Option<Bytes>)>,
+    /// The bytes stored, less those that are known to be freed, and what splitting those may add.
+    pub growth: usize,
 }
 
 impl<'a> Writer<'a> {
@@ -68,6 +77,8 @@ impl<'a> Writer<'a> {
             bound: paging.map_or(0, |paging| paging.extent.bound),
             free,
             written: BTreeMap::new(),
+            stored_bytes: 0,
+            dead_bytes: 0,
         })
     }
 
@@ -87,6 +98,7 @@ impl<'a> Writer<'a> {
             return Err(Error::TooLarge { what: "a value", limit });
         }
         self.tree.pages.work(page.len())?;
+        self.stored_bytes += RECORD_BYTES + page.len();
         self.written.insert(number, Some(page.into()));
         Ok(())
     }
@@ -94,6 +106,11 @@ impl<'a> Writer<'a> {
     pub fn free(&mut self, number: u32) {
         self.free.numbers.push(number);
         self.written.insert(number, None);
+    }
+
+    /// For a page that is freed or replaced, and was at least this long.
+    pub fn note_dead(&mut self, bytes: usize) {
+        self.dead_bytes = self.dead_bytes.saturating_add(bytes).saturating_add(RECORD_BYTES);
     }
 
     fn take_next_list(&mut self) -> Result<()> {
@@ -124,6 +141,10 @@ impl<'a> Writer<'a> {
             extent: Extent { collection, bound: self.bound },
             free: self.free.encode(),
             pages: pages.collect(),
+            growth: self
+                .stored_bytes
+                .saturating_sub(self.dead_bytes)
+                .saturating_sub(self.dead_bytes / SPLITTING_ONE_IN),
         })
     }
 }

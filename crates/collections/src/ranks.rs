@@ -11,7 +11,12 @@ use crate::{Collection, Cursor, Direction, Error, Map, Pair, Result};
 
 /// Passing this many keys takes about as long as finding one's rank.
 const SHORT_WALK: u64 = 32;
+/// And this many bytes of entries, as finding the key of a rank.
+const SHARED_WALK_BYTES: u64 = 4 << 10;
+/// It takes about two milliseconds.
+const SORTED_AT_ONCE: usize = 128 << 10;
 const MOST_GUESSES: usize = 3;
+const MOST_MEAN_BYTES: u32 = 4 << 20;
 
 impl Collection<'_> {
     /// The key need not be present.
@@ -63,6 +68,36 @@ impl Collection<'_> {
         Ok((end? - start?).max(0) as u64)
     }
 
+    /// About how much the entries of these ranks take, without their long values. It reads only branches.
+    pub(crate) fn rough_bytes(&self, map: Map, ranks: Range<u64>) -> Result<u64> {
+        let [start, end] =
+            [ranks.start, ranks.end].map(|rank| self.count_before(map) + rank.min(self.len(map)));
+        if start >= end {
+            return Ok(0);
+        }
+        Ok(self.rough_bytes_below(end)?.saturating_sub(self.rough_bytes_below(start)?))
+    }
+
+    /// Among all the keys.
+    fn rough_bytes_below(&self, mut rank: u64) -> Result<u64> {
+        let (tree, mut bytes) = (self.tree(), 0);
+        let Some(Root { height, mut link }) = tree.root()? else { return Ok(0) };
+        // T8: a damaged link must not make a sum overflow.
+        let mean_of = |link: &Link| u64::from(link.entry_bytes.min(MOST_MEAN_BYTES));
+        for _ in 0..height {
+            let branch = tree.node(&link)?;
+            for child in 0..branch.len() {
+                link = link_of(&branch, child)?;
+                let count = u64::from(link.count);
+                if rank < count || child + 1 == branch.len() {
+                    break;
+                }
+                (rank, bytes) = (rank - count, bytes + count * mean_of(&link));
+            }
+        }
+        Ok(bytes + rank * mean_of(&link))
+    }
+
     /// The keys of these ranks, as far as there are any. Going down, it begins with the last of them.
     pub fn ranks(&self, map: Map, ranks: Range<u64>, direction: Direction) -> Result<Cursor<'_>> {
         let ranks = ranks.start..ranks.end.min(self.len(map));
@@ -77,6 +112,33 @@ impl Collection<'_> {
     pub fn at(&self, map: Map, rank: u64) -> Result<Option<Pair<'_>>> {
         let direction = if rank < self.len(map) / 2 { Direction::Up } else { Direction::Down };
         self.ranks(map, rank..rank.saturating_add(1), direction)?.next().transpose()
+    }
+
+    /// The keys of these ranks, in their order, with their values if those are wanted. Ranks that are near share a walk.
+    pub fn at_each(&self, map: Map, ranks: &[u64], with_values: bool) -> Result<Vec<Pair<'_>>> {
+        let (tree, mut pairs) = (self.tree(), vec![Pair::default(); ranks.len()]);
+        let mean_bytes = tree.root()?.map_or(0, |root| root.link.entry_bytes);
+        let most_steps = SHARED_WALK_BYTES / u64::from(mean_bytes.max(1));
+        for (ranks, pairs) in ranks.chunks(SORTED_AT_ONCE).zip(pairs.chunks_mut(SORTED_AT_ONCE)) {
+            let mut order = Vec::from_iter(ranks.iter().copied().zip(0_usize..));
+            order.sort_unstable_by_key(|&(rank, _)| rank);
+            for near in order.chunk_by(|one, next| next.0 - one.0 <= most_steps) {
+                let (first, last) = (near[0].0, near[near.len() - 1].0);
+                if last >= self.len(map) {
+                    return Err(Error::Damaged);
+                }
+                let mut wanted = near.iter().peekable();
+                for (entry, rank) in self.ranks(map, first..last + 1, Direction::Up)?.glances().zip(first..) {
+                    let entry = entry?;
+                    while let Some(&(_, place)) = wanted.next_if(|wanted| wanted.0 == rank) {
+                        self.pages.work(entry.bytes())?;
+                        pairs[place] =
+                            (entry.key.bytes, if with_values { tree.value_of(entry)? } else { &[] });
+                    }
+                }
+            }
+        }
+        Ok(pairs)
     }
 
     fn count_before(&self, map: Map) -> u64 {

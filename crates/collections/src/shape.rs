@@ -4,6 +4,7 @@ use crate::block::Entry;
 use crate::link::Link;
 
 const SHORT_ENTRY_BYTES: u32 = 32;
+const BUFFERED_ONE_IN: usize = 256;
 
 /// None of this is stored, and a collection that was written with one shape can be used with any other.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +33,12 @@ pub struct Shape {
     pub most_buffer_bytes: usize,
     /// With more entries than this, a change may write more so that there are fewer pages.
     pub many_entries: usize,
+    /// A shorter range is never [trimmed](crate::Collection::trim_off).
+    pub trimmed_entries: usize,
+    /// T16: a change merges every wasteful branch, until it has replaced this much. More could exceed its budget.
+    pub eager_bytes: usize,
+    /// T18: what removing a range may use of a command's budget.
+    pub removal_bytes: u64,
 }
 
 impl Shape {
@@ -51,6 +58,9 @@ impl Shape {
         least_branch_buffer_bytes: 2 << 10,
         most_buffer_bytes: 64 << 10,
         many_entries: 128 << 10,
+        trimmed_entries: 1000,
+        eager_bytes: 16 << 20,
+        removal_bytes: 128 << 20,
     };
 
     /// For tests: a few dozen members make a tree of several levels.
@@ -69,20 +79,34 @@ impl Shape {
         least_branch_buffer_bytes: 64,
         most_buffer_bytes: 512,
         many_entries: 256,
+        trimmed_entries: 3,
+        eager_bytes: 16 << 20,
+        removal_bytes: 128 << 20,
     };
 
-    /// For one change of a collection that then has this many entries. T9: one that `frees_room` is buffered as little as it can be.
+    /// For one change of a collection that then has this many entries.
     #[inline]
-    pub(crate) fn for_change(&self, entries: u64, frees_room: bool) -> Shape {
+    pub(crate) fn for_change(&self, entries: u64) -> Shape {
         let factor = if entries > self.many_entries as u64 { 4 } else { 1 };
-        let buffers = usize::from(!frees_room);
         Shape {
             run_bytes: self.run_bytes * factor,
             short_value_bytes: self.short_value_bytes * factor,
             short_replacement_bytes: self.short_replacement_bytes * factor,
-            leaf_buffer_bytes: self.leaf_buffer_bytes * buffers,
-            child_buffer_bytes: self.child_buffer_bytes * buffers,
             ..*self
+        }
+    }
+
+    /// T9: for removals while room is short. No buffer has more than a small share of a tree of this size.
+    pub(crate) fn for_freeing(self, tree_bytes: Option<usize>) -> Shape {
+        let most_bytes = tree_bytes.map_or(usize::MAX, |bytes| bytes / BUFFERED_ONE_IN);
+        Shape {
+            leaf_buffer_bytes: 0,
+            child_buffer_bytes: 0,
+            // All that it writes must fit the reserve.
+            eager_bytes: 0,
+            head_buffer_bytes: self.head_buffer_bytes.min(most_bytes),
+            least_branch_buffer_bytes: self.least_branch_buffer_bytes.min(most_bytes),
+            ..self
         }
     }
 

@@ -20,6 +20,8 @@ pub struct MemoryPages {
     pub waits: Cell<usize>,
     /// How many times a page has been asked for.
     pub asked: Cell<u64>,
+    /// The bytes of the pages that have been loaded, and of the [work](Pages::work) that has been told of.
+    pub charged_bytes: Cell<usize>,
     missed: RefCell<BTreeSet<PageId>>,
     recent: RefCell<Option<Vec<PageId>>>,
     collections: Cell<u64>,
@@ -35,6 +37,7 @@ impl MemoryPages {
             can_wait: false,
             waits: Cell::new(0),
             asked: Cell::new(0),
+            charged_bytes: Cell::new(0),
             missed: RefCell::default(),
             recent: RefCell::default(),
             collections: Cell::new(0),
@@ -71,6 +74,8 @@ impl MemoryPages {
     pub fn load_missed(&self) -> usize {
         let missed = self.missed.take();
         missed.iter().for_each(|id| self.stored[id].1.set(true));
+        self.charged_bytes
+            .update(|bytes| bytes + missed.iter().map(|id| self.stored[id].0.len()).sum::<usize>());
         missed.len()
     }
 }
@@ -103,6 +108,11 @@ impl Pages for MemoryPages {
 
     fn new_collection(&self) -> Option<u64> {
         Some(self.collections.replace(self.collections.get() + 1))
+    }
+
+    fn work(&self, bytes: usize) -> Result<()> {
+        self.charged_bytes.update(|charged| charged + bytes);
+        Ok(())
     }
 
     fn shape(&self) -> &Shape {

@@ -8,6 +8,8 @@ use crate::{Direction, Error, PageId, Pages, Result};
 
 /// On each level: the node, its newest run, and about one more.
 const PAGES_OF_A_LOOKUP: usize = 3;
+/// T19: a command is charged for what is read ahead, even if it stops sooner.
+const READ_AHEAD_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Tree<'a> {
@@ -84,9 +86,7 @@ impl<'a> Tree<'a> {
     #[cold]
     fn missing_page(&self, number: u32, link: Option<&Link>) -> Result<&'a [u8]> {
         loop {
-            link.iter()
-                .flat_map(|link| link.runs.iter().chain([link.page]))
-                .for_each(|other| _ = self.ask(other));
+            link.iter().flat_map(|link| link.pages()).for_each(|other| _ = self.ask(other));
             if self.is_patient {
                 self.pages.wait()?
             } else {
@@ -185,7 +185,7 @@ impl<'a> Tree<'a> {
     /// Asks for the nodes that hold the first `count` keys, in `direction`, of those from `start` to `end`.
     pub fn read_ahead(&self, start: Key<'_>, end: Key<'_>, direction: Direction, count: u64) -> Result<()> {
         let Some(root) = self.root()? else { return Ok(()) };
-        ReadAhead { tree: self, start, end, direction, left: count, is_first: true }
+        ReadAhead { tree: self, start, end, direction, left: count, bytes: 0, is_first: true }
             .visit(&root.link, root.height)
     }
 }
@@ -196,6 +196,7 @@ struct ReadAhead<'a> {
     end: Key<'a>,
     direction: Direction,
     left: u64,
+    bytes: usize,
     /// The first node's keys may all lie before the start, so they do not count.
     is_first: bool,
 }
@@ -204,13 +205,17 @@ impl ReadAhead<'_> {
     fn visit(&mut self, link: &Link, height: u8) -> Result<()> {
         let node = Misses::default().note(self.tree.open(link, |_| Ok(())))?;
         let Some(branch) = node.filter(|_| height > 0) else {
-            let count = if std::mem::take(&mut self.is_first) { 1 } else { link.count.max(1) };
+            let (count, bytes) =
+                if std::mem::take(&mut self.is_first) { (1, 0) } else { (link.count.max(1), link.bytes()) };
+            self.bytes = self.bytes.saturating_add(bytes);
             self.left = self.left.saturating_sub(count.into());
             return Ok(());
         };
         let first = child_for(&branch, self.start, Direction::Up)?;
         let mut children = first..child_for(&branch, self.end, Direction::Down)?.max(first) + 1;
-        while let Some(child) = self.direction.next(&mut children).filter(|_| self.left > 0) {
+        while let Some(child) =
+            self.direction.next(&mut children).filter(|_| self.left > 0 && self.bytes < READ_AHEAD_BYTES)
+        {
             self.visit(&link_of(&branch, child)?, height - 1)?;
         }
         Ok(())

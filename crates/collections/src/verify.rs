@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 
-use crate::block::{Block, Entry, encode};
+use crate::block::{Block, Entry, encode, name_no_page};
 use crate::changes::{OwnedKey, borrowed, owned};
 use crate::head::{Head, total};
 use crate::link::{Link, Root};
@@ -170,9 +170,12 @@ impl Verification {
         if let Some(newest) = link.runs.iter().next() {
             require(Run::open(tree.page(newest)?)?.directory == directory)?;
         }
-        link.runs.iter().chain([link.page]).try_for_each(|page| self.claim(tree, page).map(drop))?;
+        link.pages().try_for_each(|page| self.claim(tree, page).map(drop))?;
         self.census.most_runs = self.census.most_runs.max(link.runs.len());
         blocks.extend((*height == 0).then_some(node));
+        if link.is_plain {
+            require(*height == 0 && name_no_page(&sorted(node, span)?))?;
+        }
         let entries = combine(blocks.into_iter().rev(), &above)?;
         if *height == 0 {
             let keys = sorted(node, span)?.len();

@@ -28,6 +28,10 @@ pub enum Rejection {
     WrongArity(&'static str),
     #[error("CROSSSLOT Keys in request don't hash to the same slot")]
     CrossSlot,
+    #[error(
+        "ERR only FUNCTION and CONFIG change the cluster's catalog; use the tenure of the cluster's release"
+    )]
+    Catalog,
 }
 
 impl Rejection {
@@ -64,6 +68,8 @@ pub struct Call {
     key_count: u32,
     first_key: u16,
     access: Access,
+    /// Its keys have been renamed, by [`Self::in_database`].
+    pub(crate) is_in_database: bool,
 }
 
 impl Call {
@@ -91,7 +97,7 @@ impl Call {
             Action::Server(_) | Action::Container => Access::Read,
         };
         let first_key = command.keys.position(&request, 0, 0) as u16;
-        Call { command, request, key_count: key_count as u32, first_key, access }
+        Call { command, request, key_count: key_count as u32, first_key, access, is_in_database: false }
     }
 
     #[inline(never)]
@@ -122,6 +128,11 @@ impl Call {
     #[inline]
     pub fn is_get(&self) -> bool {
         find_command(b"get").is_some_and(|get| std::ptr::eq(self.command, get))
+    }
+
+    /// Whether it deletes its keys unread, and does nothing with those that are absent.
+    pub fn only_deletes(&self) -> bool {
+        matches!(self.command.name, "del" | "unlink")
     }
 
     /// `None` for a keyed command.
@@ -212,6 +223,10 @@ impl Call {
             }
         };
         if let Err(failure) = outcome {
+            debug_assert!(
+                keys.events.as_ref().is_none_or(|told| told.is_empty()),
+                "S88: it failed after an event"
+            );
             keys.unwritten = None;
             reply.rewind(start);
             reply.error(failure);

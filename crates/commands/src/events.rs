@@ -1,14 +1,60 @@
-//! Keyspace notifications: which are wanted, and which a command causes.
+//! Keyspace notifications: what they are, and which are wanted.
+//!
+//! S88: each handler [tells](crate::Scope::tell) its own events, in Valkey's order. Nothing infers one from a command's name.
 
 use std::borrow::Cow;
 use std::fmt;
 
-use crate::{Call, Database, Message, Messenger};
+use tenure_collections::Expiry;
+
+use crate::{Database, Message};
 
 /// In the order in which Valkey shows them. `A` stands for the first ten.
 const LETTERS: &[u8] = b"g$lshzxetdnKEm";
 const ALL: u16 = (1 << 10) - 1;
-const GENERIC: u8 = b'g';
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Event {
+    /// Its letter in the setting.
+    class: u8,
+    name: &'static str,
+}
+
+impl Event {
+    pub const NEW: Event = Event { class: b'n', name: "new" };
+    pub const EXPIRED: Event = Event { class: b'x', name: "expired" };
+    pub const DEL: Event = Event::generic("del");
+    pub const EXPIRE: Event = Event::generic("expire");
+    pub const FIELDS_EXPIRED: Event = Event::hash("hexpired");
+
+    pub const fn generic(name: &'static str) -> Event {
+        Event { class: b'g', name }
+    }
+
+    pub const fn string(name: &'static str) -> Event {
+        Event { class: b'$', name }
+    }
+
+    pub const fn list(name: &'static str) -> Event {
+        Event { class: b'l', name }
+    }
+
+    pub const fn set(name: &'static str) -> Event {
+        Event { class: b's', name }
+    }
+
+    pub const fn hash(name: &'static str) -> Event {
+        Event { class: b'h', name }
+    }
+
+    pub const fn sorted(name: &'static str) -> Event {
+        Event { class: b'z', name }
+    }
+
+    pub const fn stream(name: &'static str) -> Event {
+        Event { class: b't', name }
+    }
+}
 
 /// A value of `notify-keyspace-events`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -34,23 +80,42 @@ impl Events {
         self.0 & other.0 == other.0
     }
 
-    pub fn of_expiry(self, stored_key: &[u8]) -> impl Iterator<Item = Message> {
-        self.messages(b'x', "expired", stored_key)
+    /// Whether any may come of a deadline's passing.
+    pub fn include_expiry(self) -> bool {
+        [Event::EXPIRED, Event::FIELDS_EXPIRED].iter().any(|event| self.has(event.class))
+    }
+
+    /// Whether those of an overwrite depend on what the key held.
+    pub fn need_old_values(self) -> bool {
+        self.include_expiry() || [Event::NEW, Event::DEL].iter().any(|event| self.has(event.class))
+    }
+
+    pub fn of_expiry(self, expiry: Expiry, stored_key: &[u8]) -> impl Iterator<Item = Message> {
+        let events: &[Event] = match expiry {
+            Expiry::Key => &[Event::EXPIRED],
+            Expiry::SomeFields => &[Event::FIELDS_EXPIRED],
+            Expiry::LastFields => &[Event::FIELDS_EXPIRED, Event::DEL],
+            Expiry::FieldsThenKey => &[Event::FIELDS_EXPIRED, Event::EXPIRED],
+        };
+        events.iter().flat_map(move |&event| self.messages(event, stored_key))
     }
 
     fn has(self, letter: u8) -> bool {
         bit(letter).is_some_and(|bit| self.0 & bit != 0)
     }
 
-    fn messages<'a>(self, class: u8, event: &'a str, stored_key: &'a [u8]) -> impl Iterator<Item = Message> {
-        let ((database, key), event) = (Database::of(stored_key), event.as_bytes());
+    pub(crate) fn messages(
+        self,
+        Event { class, name }: Event,
+        stored_key: &[u8],
+    ) -> impl Iterator<Item = Message> {
+        let ((database, key), event) = (Database::of(stored_key), name.as_bytes());
         let kinds = [(b'K', "keyspace", key, event), (b'E', "keyevent", event, key)].into_iter();
-        kinds.filter(move |kind| self.has(class) && self.has(kind.0)).map(move |(_, kind, name, payload)| {
-            Message {
-                is_sharded: false,
-                channel: [format!("__{kind}@{}__:", database.number()).as_bytes(), name].concat().into(),
-                payload: payload.to_vec().into(),
-            }
+        let is_wanted = self.has(class) && database != Database::SYSTEM;
+        kinds.filter(move |kind| is_wanted && self.has(kind.0)).map(move |(_, kind, name, payload)| Message {
+            is_sharded: false,
+            channel: [format!("__{kind}@{}__:", database.number()).as_bytes(), name].concat().into(),
+            payload: payload.to_vec().into(),
         })
     }
 }
@@ -64,90 +129,6 @@ impl fmt::Display for Events {
         let (all, rest) = if self.include(Events(ALL)) { ("A", Events(self.0 & !ALL)) } else { ("", *self) };
         let rest = String::from_iter(LETTERS.iter().filter(|&&it| rest.has(it)).map(|&it| char::from(it)));
         write!(formatter, "{all}{rest}")
-    }
-}
-
-/// What a call left under one of its keys.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Left {
-    Nothing,
-    Lasting,
-    Expiring,
-}
-
-impl Left {
-    pub fn until(deadline_ms: Option<u64>) -> Left {
-        if deadline_ms.is_some() { Left::Expiring } else { Left::Lasting }
-    }
-}
-
-/// `changes` has the number of each key that the call changed.
-pub(crate) fn announce(call: &Call, changes: &[(usize, Left)], messenger: &dyn Messenger) {
-    let tell = |class, event: &str, key| {
-        messenger.events().messages(class, event, call.key(key)).for_each(|it| messenger.deliver(it));
-    };
-    let (name, request) = (call.command().name, call.request());
-    let is_at = |at: usize, word: &str| request.argument(at).eq_ignore_ascii_case(word.as_bytes());
-    let has_option = |from, word| (from..request.argument_count()).any(|at| is_at(at, word));
-    let after_keys = 2 + usize::from(name.starts_with('b')) + call.key_count();
-    let class = match call.command().group {
-        "string" | "bitmap" | "hyperloglog" => b'$',
-        "list" => b'l',
-        "set" => b's',
-        "hash" => b'h',
-        "sorted-set" | "geo" => b'z',
-        "stream" => b't',
-        _ if name == "sort" => b'l',
-        _ => GENERIC,
-    };
-    if matches!(name, "lmove" | "blmove" | "rpoplpush" | "brpoplpush") && !changes.is_empty() {
-        tell(class, if name.ends_with("move") && is_at(4, "right") { "rpush" } else { "lpush" }, 1);
-    }
-    let mut changes = changes.to_vec();
-    changes.sort_by_key(|&(key, _)| key);
-    for (key, left) in changes {
-        let event = match (name, key) {
-            ("setnx" | "setex" | "psetex" | "getset" | "mset" | "msetnx" | "msetex" | "bitop", _) => "set",
-            ("incr" | "decr" | "decrby", _) => "incrby",
-            ("bitfield", _) => "setbit",
-            ("pfmerge", _) => "pfadd",
-            ("getex", _) if left == Left::Lasting => "persist",
-            ("getex" | "pexpire" | "expireat" | "pexpireat", _) => "expire",
-            ("rename" | "renamenx", 0) => "rename_from",
-            ("rename" | "renamenx", _) => "rename_to",
-            ("copy", _) => "copy_to",
-            ("sort", _) => "sortstore",
-            ("lpushx" | "rpushx" | "hsetnx", _) => name.trim_end_matches(['n', 'x']),
-            ("blpop" | "brpop" | "bzpopmin" | "bzpopmax", _) => &name[1..],
-            ("lmpop" | "blmpop", _) if is_at(after_keys, "left") => "lpop",
-            ("lmove" | "blmove" | "rpoplpush" | "brpoplpush", 1) => continue,
-            ("lmove" | "blmove", _) if is_at(3, "left") => "lpop",
-            ("lmpop" | "blmpop" | "lmove" | "blmove" | "rpoplpush" | "brpoplpush", _) => "rpop",
-            ("zmpop" | "bzmpop", _) if is_at(after_keys, "min") => "zpopmin",
-            ("zmpop" | "bzmpop", _) => "zpopmax",
-            ("smove", 0) => "srem",
-            ("smove", _) => "sadd",
-            ("zincrby", _) => "zincr",
-            ("geoadd", _) => "zadd",
-            ("georadius" | "georadiusbymember", _) => "georadiusstore",
-            ("hmset" | "hsetex", _) => "hset",
-            ("hgetdel", _) => "hdel",
-            ("hgetex", _) if is_at(2, "persist") => "hpersist",
-            ("hgetex" | "hpexpire" | "hexpireat" | "hpexpireat", _) => "hexpire",
-            ("xreadgroup" | "xack" | "xclaim" | "xautoclaim", _) => continue,
-            _ if call.access() == crate::Access::Read => "hexpired",
-            _ if name.starts_with("tenure.") => "restore",
-            _ => &name.replace('|', "-"),
-        };
-        let only_deletes = matches!(class, b'$' | GENERIC) || event.ends_with("store");
-        if left != Left::Nothing || !only_deletes || event == "rename_from" {
-            tell(if name == "getex" { GENERIC } else { class }, event, key);
-        }
-        match left {
-            Left::Nothing if event != "rename_from" => tell(GENERIC, "del", key),
-            Left::Expiring if event == "set" && !has_option(3, "keepttl") => tell(GENERIC, "expire", key),
-            _ => {}
-        }
     }
 }
 

@@ -1,10 +1,10 @@
 //! The ordinary commands that make a stored value again, in Valkey or Redis.
 
-use tenure_collections::{Collection, Error, Map, Pair, member_of};
+use tenure_collections::{Collection, Error, Map, Pair, Summary, member_of};
 
 use crate::collection::MEMBERS;
 use crate::keyed::hash::flat;
-use crate::keyed::hash::mapped::{Summary, decode};
+use crate::keyed::hash::mapped::decode;
 use crate::keyed::sorted::decode_score;
 use crate::stored::WHOLE;
 use crate::{HASH, LIST, SET, SORTED_SET, STREAM, double_text, may_have_field_deadlines};

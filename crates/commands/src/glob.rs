@@ -52,16 +52,21 @@ impl Pattern {
     }
 
     pub fn matches(&self, text: &[u8]) -> bool {
-        let mut states = [0; WORDS];
+        let (mut states, last_word, last_state) = ([0; WORDS], self.items / 64, 1 << (self.items % 64));
         insert(&mut states, 0);
         for &byte in text {
-            let mut carry = 0;
+            let (mut carry, mut live) = (0, 0);
             for (word, state) in states.iter_mut().enumerate() {
                 let advanced = *state << 1 | mem::replace(&mut carry, *state >> 63);
                 *state = advanced & self.entered_by[usize::from(byte)][word] | *state & self.starred[word];
+                live |= *state;
+            }
+            // The rest of the text cannot change the answer.
+            if live == 0 || states[last_word] & self.starred[last_word] & last_state != 0 {
+                break;
             }
         }
-        states[self.items / 64] >> (self.items % 64) & 1 == 1
+        states[last_word] & last_state != 0
     }
 }
 

@@ -19,6 +19,9 @@ const INSERT: u16 = 1 << 6;
 const DELETE: u16 = 1 << 7;
 const NOT_KEY: u16 = 1 << 8;
 const VARIABLE: u16 = 1 << 9;
+/// Valkey's flags leave these out. So `COMMAND` does too, but users' rules do not.
+const ALSO_READS: u16 = 1 << 10;
+const ALSO_WRITES: u16 = 1 << 11;
 
 /// It tells something about the value, such as its length, but none of it.
 pub(crate) const INSPECTS: KeyUse = KeyUse(READ_ONLY);
@@ -41,12 +44,20 @@ pub(crate) const VARIES: KeyUse = KeyUse(EXCHANGES.0 | VARIABLE);
 pub(crate) const ROUTES: KeyUse = KeyUse(NOT_KEY);
 
 impl KeyUse {
+    pub(crate) const fn and_reads(self) -> KeyUse {
+        KeyUse(self.0 | ALSO_READS)
+    }
+
+    pub(crate) const fn and_writes(self) -> KeyUse {
+        KeyUse(self.0 | ALSO_WRITES)
+    }
+
     pub fn reads(self) -> bool {
-        self.0 & ACCESS != 0
+        self.0 & (ACCESS | ALSO_READS) != 0
     }
 
     pub fn writes(self) -> bool {
-        self.0 & (UPDATE | INSERT | DELETE) != 0
+        self.0 & (UPDATE | INSERT | DELETE | ALSO_WRITES) != 0
     }
 
     pub(crate) fn flags(self) -> impl Iterator<Item = &'static str> {

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use bytes::{Bytes, BytesMut};
 use tenure_collections::{Pages, Update};
 
@@ -16,7 +18,7 @@ pub struct Entry<'a> {
 impl Entry<'_> {
     /// The one that clients see and set.
     #[inline]
-    pub(crate) fn own_deadline_ms(&self) -> Option<u64> {
+    pub fn own_deadline_ms(&self) -> Option<u64> {
         self.deadline_ms.filter(|_| self.kind != FADING_HASH)
     }
 }
@@ -26,13 +28,22 @@ impl Entry<'_> {
 pub trait Keyspace {
     /// The Unix time from which lifetimes count, the same throughout one execution. Asking may slow a write.
     fn now_ms(&self) -> u64;
+    /// The same in microseconds, for `TIME`. A store's rise with each call (S73).
+    fn next_us(&self) -> u64 {
+        self.now_ms() * 1000
+    }
     /// Where clocks leave the time in doubt, a deadline before `now_ms` may not count as passed yet.
     fn has_passed(&self, deadline_ms: u64) -> bool {
         deadline_ms <= self.now_ms()
     }
     /// `None` if the key is absent or has expired. Never called under [`Access::Overwrite`](crate::Access).
-    /// The value may be empty unless the call [needs](crate::Call::needs_value) it.
+    /// The value may be empty unless the call [needs](crate::Call::needs_value) it, or it
+    /// [may have field deadlines](crate::may_have_field_deadlines).
     fn get(&self, key: usize) -> Option<Entry<'_>>;
+    /// For events, under any access. `None` if an overwrite has not looked, since no wanted event depended on it.
+    fn is_present(&self, key: usize) -> Option<bool> {
+        Some(self.get(key).is_some())
+    }
     /// The value of a key that is present.
     fn bytes(&self, key: usize) -> Bytes {
         Bytes::copy_from_slice(self.get(key).expect("the key is present").value)
@@ -61,10 +72,16 @@ pub trait Keyspace {
     fn reach(&mut self, _name: &[u8]) -> Option<usize> {
         unreachable!("only a script reaches for keys")
     }
+    /// The same for a key that it will only delete. One that is absent may get no number.
+    fn reach_to_delete(&mut self, name: &[u8]) -> Option<Option<usize>> {
+        self.reach(name).map(Some)
+    }
     /// `None` if nobody can be listening.
     fn messenger(&self) -> Option<&dyn Messenger> {
         None
     }
+    /// Another thread has spent this much on the execution.
+    fn charge(&mut self, _time: Duration) {}
     /// Asked between the steps of a [`Sequence`](crate::Sequence), which is about to hold this many bytes.
     fn must_stop(&mut self, _held_bytes: usize) -> bool {
         false

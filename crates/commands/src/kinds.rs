@@ -1,30 +1,20 @@
 //! The kinds of value. They are stored with it, so the numbers never change.
 
+pub use tenure_collections::may_have_field_deadlines;
+pub(crate) use tenure_collections::{FADING_HASH, MAPPED_HASH};
+
 pub const STRING: u8 = 0;
 pub const HASH: u8 = 1;
 pub const SORTED_SET: u8 = 2;
 pub const SET: u8 = 3;
 pub const LIST: u8 = 4;
 pub const STREAM: u8 = 5;
-/// A hash that is a collection.
-pub(crate) const MAPPED_HASH: u8 = 6;
-/// One whose key has no deadline, though all its fields do. Its record has the last of those.
-pub(crate) const FADING_HASH: u8 = 7;
 
 const NAMES: [&str; 6] = ["string", "hash", "zset", "set", "list", "stream"];
 
 /// Whether a value of this kind is a collection's head.
 pub fn is_collection(kind: u8) -> bool {
     kind > HASH && usize::from(type_of(kind)) < NAMES.len()
-}
-
-pub fn may_have_field_deadlines(kind: u8) -> bool {
-    matches!(kind, MAPPED_HASH | FADING_HASH)
-}
-
-/// Whether the deadline of its record is that of its key.
-pub fn has_own_deadline(kind: u8) -> bool {
-    kind != FADING_HASH
 }
 
 /// The type that clients see, as the first of the kinds in which it is stored.

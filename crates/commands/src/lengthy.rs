@@ -15,7 +15,8 @@ use elsa::FrozenMap;
 use tenure_collections::{Error, PageId, Pages, Shape, Update};
 use tenure_resp::{Protocol, Reply};
 
-use crate::events::Left;
+use crate::scope::{Setting, Told};
+use crate::sequence::wants_events;
 use crate::{Call, Entry, Keyspace, Scope};
 
 /// Pages that stay untouched cost nothing.
@@ -58,6 +59,7 @@ enum Question {
 struct Ended {
     reply: BytesMut,
     changes: Vec<(usize, Change)>,
+    events: Told,
 }
 
 pub(crate) struct Lengthy {
@@ -74,7 +76,7 @@ impl Lengthy {
         keys: &impl Keyspace,
         first: usize,
         protocol: Protocol,
-        is_alone: bool,
+        setting: Setting,
         random: u64,
     ) -> io::Result<Lengthy> {
         // A value that is named many times is copied once at most.
@@ -85,6 +87,7 @@ impl Lengthy {
             .collect();
         let (call, max_value_bytes, shape, is_short_of_room) =
             (call.clone(), keys.max_value_bytes(), *keys.pages().shape(), keys.pages().is_short_of_room());
+        let mut events = wants_events(keys).then(Told::new);
         let handler = Coroutine::with_stack(DefaultStack::new(STACK_BYTES)?, move |yielder, _| {
             let (pages, changes) = Default::default();
             let mut keys = Detached {
@@ -101,9 +104,10 @@ impl Lengthy {
                 (BytesMut::new(), |bytes| yielder.suspend(Question::Pause(bytes)).number().is_some());
             let mut scope = Scope::new(&mut keys, 0);
             scope.pause = Some(&pause);
-            scope.is_alone = is_alone;
+            scope.setting = setting;
+            scope.events = events.as_mut();
             call.execute_in(&mut scope, &mut Reply::new(&mut reply, protocol));
-            Ended { reply, changes: keys.changes }
+            Ended { reply, changes: keys.changes, events: events.unwrap_or_default() }
         });
         Ok(Lengthy { handler, copied_bytes: 0, unwritten: BytesMut::new() })
     }
@@ -113,7 +117,7 @@ impl Lengthy {
         &mut self,
         keys: &mut impl Keyspace,
         first: usize,
-        mut changes: Option<&mut Vec<(usize, Left)>>,
+        events: &mut Told,
         reply: &mut Reply<'_>,
     ) -> Option<usize> {
         let mut answer = Answer::Number(0);
@@ -137,7 +141,7 @@ impl Lengthy {
                 CoroutineResult::Return(ended) => {
                     self.unwritten = ended.reply;
                     let keys = &mut Scope::new(keys, first);
-                    keys.changes = changes.take();
+                    *events = ended.events;
                     for (key, change) in ended.changes {
                         match change {
                             Change::Put(kind, deadline_ms, value) => keys.put(key, kind, deadline_ms, value),
@@ -231,6 +235,11 @@ impl Keyspace for Detached<'_> {
 
     fn get(&self, key: usize) -> Option<Entry<'_>> {
         self.state(key).as_ref().map(|&(kind, deadline_ms, ref value)| Entry { kind, deadline_ms, value })
+    }
+
+    /// As the call began. A handler that counts its work changes each key once.
+    fn is_present(&self, key: usize) -> Option<bool> {
+        Some(self.states[key].is_some())
     }
 
     fn bytes(&self, key: usize) -> Bytes {

@@ -50,11 +50,11 @@ pub use glob::{Pattern, PatternTooLong};
 pub use imported::{Unparsed, encode_hash, encode_whole, whole_read};
 pub use key_uses::KeyUse;
 pub use keyed::hash::Field;
-pub use keyed::hash::mapped::has_expired_fields;
+pub use keyed::hash::mapped::{has_expired_fields, tidy};
 pub use keyspace::{Entry, Keyspace};
 pub use kinds::{
-    HASH, LIST, SET, SORTED_SET, STREAM, STRING, has_own_deadline, is_collection, kind_name,
-    may_have_field_deadlines, type_named, type_of,
+    HASH, LIST, SET, SORTED_SET, STREAM, STRING, is_collection, kind_name, may_have_field_deadlines,
+    type_named, type_of,
 };
 pub use lookup::{commands, find_by_full_name, find_command, subcommands};
 pub use message::{Message, Messenger};

@@ -1,13 +1,14 @@
 //! One call's view of its operation's keys.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 use tenure_collections::{Error, PageId, Pages, Shape, Update};
 use tenure_resp::Reply;
 
-use crate::events::Left;
+use crate::events::Event;
 use crate::{Entry, Keyspace, Messenger, STRING};
 
 /// The work before the first pause, in bytes read or written. It takes about a millisecond at most.
@@ -19,20 +20,33 @@ const MEMBER_EFFORT: usize = 64;
 /// What a command may keep about a member that it has met, besides its bytes.
 const MEMBER_BYTES: usize = 24;
 
+/// What else a call's request does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Setting {
+    /// Nothing. Only such a command waits.
+    Alone,
+    /// It is a transaction or a script.
+    Step,
+    /// One that has often changed the call's first key, which is a large flat hash.
+    Rewriting,
+}
+
+/// A call's events in order, each with the number of its key.
+pub(crate) type Told = VecDeque<(usize, Event)>;
+
 pub(crate) struct Scope<'a> {
     keys: &'a mut dyn Keyspace,
     /// The operation's number for the call's first key.
     first: usize,
     /// The end of a long reply, left for whoever runs the call.
     pub unwritten: Option<Unwritten>,
-    /// Whether the call is a whole request. In a transaction or a script, no command waits.
-    pub is_alone: bool,
+    pub setting: Setting,
     /// Is given the bytes held, and says whether to go on. Without it, a call that takes more than a step is cut short.
     pub pause: Option<&'a dyn Fn(usize) -> bool>,
     /// What [`Self::random`] gives. A call that is run again for a page keeps it, or it would favour loaded pages.
     pub random: Cell<Option<u64>>,
-    /// Each key that it changes, if events are wanted.
-    pub changes: Option<&'a mut Vec<(usize, Left)>>,
+    /// `None` unless some are wanted.
+    pub events: Option<&'a mut Told>,
     has_missed: Cell<bool>,
     is_counting: bool,
     effort: Cell<usize>,
@@ -46,10 +60,10 @@ impl<'a> Scope<'a> {
             keys,
             first,
             unwritten: None,
-            is_alone: false,
+            setting: Setting::Step,
             pause: None,
             random: None.into(),
-            changes: None,
+            events: None,
             has_missed: false.into(),
             is_counting: true,
             effort: 0.into(),
@@ -80,6 +94,10 @@ impl<'a> Scope<'a> {
         Ok(())
     }
 
+    pub fn is_alone(&self) -> bool {
+        self.setting == Setting::Alone
+    }
+
     pub fn was_cut_short(&self) -> bool {
         self.effort.get() > STEP_EFFORT
     }
@@ -104,7 +122,7 @@ impl<'a> Scope<'a> {
     }
 
     pub fn put_collection(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, update: Update) {
-        self.note(key, Left::until(deadline_ms));
+        self.tell_if_new(key);
         self.keys.put_collection(self.first + key, kind, deadline_ms, update);
     }
 
@@ -141,19 +159,35 @@ impl<'a> Scope<'a> {
 
     #[inline]
     pub fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
-        self.note(key, Left::until(deadline_ms));
+        self.tell_if_new(key);
         self.keys.put(self.first + key, kind, deadline_ms, value);
     }
 
     pub fn delete(&mut self, key: usize) {
-        self.note(key, Left::Nothing);
         self.keys.delete(self.first + key);
     }
 
+    /// As [`Self::delete`], with an event unless the key was absent.
+    pub fn delete_telling(&mut self, key: usize, event: Event) {
+        if self.events.is_some() && self.keys.is_present(self.first + key) != Some(false) {
+            self.tell(key, event);
+        }
+        self.delete(key);
+    }
+
+    /// S88. It counts as a change, so it comes after all checks.
     #[inline]
-    fn note(&mut self, key: usize, left: Left) {
-        if let Some(changes) = &mut self.changes {
-            changes.push((key, left));
+    pub fn tell(&mut self, key: usize, event: Event) {
+        if let Some(events) = &mut self.events {
+            events.push_back((key, event));
+        }
+    }
+
+    /// Every put does this first.
+    #[inline]
+    pub fn tell_if_new(&mut self, key: usize) {
+        if self.events.is_some() && self.keys.is_present(self.first + key) == Some(false) {
+            self.tell(key, Event::NEW);
         }
     }
 

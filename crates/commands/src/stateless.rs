@@ -18,7 +18,7 @@ pub fn answer_stateless(
     command: ServerCommand,
     request: &Request,
     database: Database,
-    now_ms: impl FnOnce() -> u64,
+    now_us: impl FnOnce() -> u64,
     reply: &mut Reply<'_>,
 ) {
     match (command, request.argument_count()) {
@@ -30,15 +30,15 @@ pub fn answer_stateless(
             Ok(_) => reply.error(OTHER_DATABASE),
             Err(error) => reply.error(error),
         },
-        (ServerCommand::Time, _) => answer_time(now_ms(), reply),
+        (ServerCommand::Time, _) => answer_time(now_us(), reply),
         _ => reply.ok(),
     }
 }
 
-pub fn answer_time(now_ms: u64, reply: &mut Reply<'_>) {
+pub fn answer_time(now_us: u64, reply: &mut Reply<'_>) {
     reply.array(2);
-    reply.bulk((now_ms / 1000).to_string());
-    reply.bulk((now_ms % 1000 * 1000).to_string());
+    reply.bulk((now_us / 1_000_000).to_string());
+    reply.bulk((now_us % 1_000_000).to_string());
 }
 
 /// `WAIT`. A write is answered only once every copy has it, and replies keep their order, so there is nothing to wait for.

@@ -9,7 +9,7 @@ use tenure_resp::{Reply, Request};
 use crate::Call;
 use crate::key_positions::Keys;
 use crate::keyed::arguments::timeout_ms;
-use crate::keyed::stream::read::Reading;
+use crate::keyed::stream::read::{RETRY_MS, Reading};
 
 /// Begins the reply of a command that found nothing. For `XREAD`, the id after which it read each stream follows.
 pub const WOULD_WAIT: &str = "-WOULDWAIT";
@@ -54,6 +54,14 @@ impl Call {
         let mut arguments = Vec::from_iter(self.request().arguments_from(0));
         let ids = Vec::from_iter(would_wait.trim_ascii_end().split(|&byte| byte == b' ').skip(1));
         arguments[1..].iter_mut().rev().zip(ids.into_iter().rev()).for_each(|(argument, id)| *argument = id);
+        let retry = RETRY_MS.to_string();
+        if !would_wait.is_empty()
+            && let Some(Wait { timeout, key_count, want: Want::Entry(_) }) = self.wait()
+            && timeout != Some(Duration::from_millis(RETRY_MS))
+        {
+            let streams = arguments.len() - 2 * key_count - 1;
+            arguments.splice(streams..streams, [b"BLOCK", retry.as_bytes()]);
+        }
         Call::new(Request::from_arguments(&arguments)).expect("it is the same command")
     }
 }

@@ -7,7 +7,7 @@ use tenure_control::{NodeId, PlannerHandle};
 use tenure_host::{Postbox, Stream};
 use tenure_orders::Failure;
 use tenure_orders::handshake::{self, Callee};
-use tenure_pool::Pool;
+use tenure_pool::{ForkNews, Pool};
 use tenure_scripts::Library;
 use tenure_verbs::LoginDelays;
 
@@ -38,6 +38,7 @@ pub(crate) struct Common {
     id: OnceLock<u128>,
     /// Of the pool that the first node found. Addresses can change hands before the next one looks.
     pub pool_id: OnceLock<u128>,
+    pub fork: ForkNews,
     pub planner: PlannerHandle,
     /// The planning thread's frames, verbs, bytes in and bytes out.
     pub planner_traffic: [AtomicU64; 4],
@@ -56,6 +57,7 @@ impl Common {
         Common {
             id,
             pool_id,
+            fork: ForkNews::default(),
             planner,
             planner_traffic,
             scripts,

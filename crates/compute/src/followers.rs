@@ -14,6 +14,7 @@ use tenure_orders::bulletin::{self, Bulletin, Changes, Inquiry};
 use tenure_orders::link::{Reader, SILENCE_PATIENCE};
 use tenure_orders::wire::Malformed;
 use tenure_orders::{Failure, Routes};
+use tenure_pool::Pool;
 
 /// Between two bulletins to one follower. It bounds what that can cost.
 const LEAST_GAP: Duration = Duration::from_millis(1);
@@ -41,6 +42,7 @@ impl Followers {
         &self,
         front: &Front,
         control: &Control,
+        pool: &Pool,
         time_ms: impl Fn() -> u64,
         stream: &Stream,
     ) -> Result<Infallible, Failure> {
@@ -62,7 +64,7 @@ impl Followers {
             let bytes = self.with_changes([before, told.clone()], |changes| {
                 let (max_value_bytes, time_ms) =
                     (front.config.max_value_bytes as u32, inquiry.take().map(|_| time_ms()));
-                bulletin::encode(&Bulletin { layout, max_value_bytes, time_ms, changes })
+                bulletin::encode(&(Bulletin { layout, max_value_bytes, time_ms, changes }, pool.generation()))
             });
             timeout(SILENCE_PATIENCE, stream.write_all(&bytes)).await.ok_or(Failure::NotReading)??;
             drop(bytes);

@@ -9,6 +9,7 @@ use tenure_orders::Failure;
 use tenure_orders::handshake::{self, Callee};
 use tenure_orders::login::{Hello, Purpose};
 use tenure_owner::{Owner, Trust};
+use tenure_pool::Pool;
 
 use crate::followers::{Followers, check_fitness};
 use crate::node::OwnFront;
@@ -19,13 +20,14 @@ const MOST_CONNECTIONS: usize = 16_384;
 pub struct Gateways {
     owner: Rc<Owner<OwnFront>>,
     control: Control,
+    pool: Pool,
     followers: Followers,
     pub connections: Cell<usize>,
 }
 
 impl Gateways {
-    pub fn new(owner: Rc<Owner<OwnFront>>, control: Control) -> Rc<Gateways> {
-        Rc::new(Gateways { owner, control, followers: Followers::default(), connections: Cell::new(0) })
+    pub fn new(owner: Rc<Owner<OwnFront>>, control: Control, pool: Pool) -> Rc<Gateways> {
+        Rc::new(Gateways { owner, control, pool, followers: Followers::default(), connections: Cell::new(0) })
     }
 
     /// For a client that has said that it is a gateway. Returns when it has gone.
@@ -46,10 +48,11 @@ impl Gateways {
         };
         match (admission.await, purpose) {
             (Err(failure), _) => handshake::refuse(&stream, failure).await,
-            (Ok(()), Purpose::Orders) => self.owner.serve(&stream, Trust::Gateway).await,
-            (Ok(()), Purpose::Bulletins) => {
+            (Ok(version), Purpose::Orders) => self.owner.serve(&stream, Trust::Gateway, version).await,
+            (Ok(_), Purpose::Bulletins) => {
                 let time_ms = || self.owner.store.clock().time().latest_ms;
-                let Err(failure) = self.followers.serve(&front, &self.control, time_ms, &stream).await;
+                let Err(failure) =
+                    self.followers.serve(&front, &self.control, &self.pool, time_ms, &stream).await;
                 tracing::debug!("a gateway no longer follows this node: {failure}");
             }
         }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_control::{Bars, Holder, NodeId};
+use tenure_control::{Bars, Holder, Intent, NodeId};
 use tenure_front::Heat;
 use tenure_owner::Owner;
 use tenure_pool::{PartitionId, Pool};
@@ -86,24 +86,24 @@ impl Holder for StoreHolder {
             .store
             .take_over(partition, seen_epoch)
             .await
-            .inspect(|()| self.owner.note_arrival(partition))
+            .inspect(|()| self.owner.note_arrival(partition, false))
     }
 
     async fn receive(
         &self,
         partition: PartitionId,
         patience: Duration,
-        is_wanted: impl Fn() -> bool,
+        intent: impl Fn() -> Intent,
     ) -> Result<u64, MoveError> {
         self.owner
             .store
-            .receive(partition, patience, is_wanted)
+            .receive(partition, patience, intent)
             .await
-            .inspect(|_| self.owner.note_arrival(partition))
+            .inspect(|_| self.owner.note_arrival(partition, true))
     }
 
     async fn hand_over(&self, partition: PartitionId, patience: Duration) -> Result<(), MoveError> {
-        self.owner.store.hand_over(partition, patience).await
+        self.owner.hand_over(partition, patience).await
     }
 
     async fn release(&self, partition: PartitionId) -> Result<(), MoveError> {

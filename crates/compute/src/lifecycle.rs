@@ -27,6 +27,7 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
 /// Whatever stops a node should allow it this long, and as much again as a slow handover may need.
 pub const LONGEST_LEAVE: Duration =
     USUAL_HAND_OVER.saturating_add(LONGEST_LINGER).saturating_add(DRAIN_PATIENCE.saturating_mul(2));
+const FORK_INTERVAL: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Debug, thiserror::Error)]
@@ -103,17 +104,43 @@ async fn serve(
         tenure_front::linger(front, began, || node.setup.process.has_successor()).await;
     };
     let (accepting, until_unneeded) = (join_all(accepting), pin!(until_unneeded));
-    if let Either::Left((error, _)) =
-        select(pin!(node.pool.superseded()), select(accepting, until_unneeded)).await
-    {
+    let failure = async {
+        let error =
+            select(pin!(node.pool.superseded()), pin!(fork_found(&node.setup))).await.factor_first().0;
+        node.pool.stop(error.clone());
+        if stays_for(&node.setup, &error) {
+            poll_until(|| front.leaving.get()).await;
+        }
+        error
+    };
+    if let Either::Left((error, _)) = select(pin!(failure), select(accepting, until_unneeded)).await {
         return Err(error.into());
     }
 
     tenure_front::retire_all(front, closes_by.get()).await;
-    timeout(DRAIN_PATIENCE, poll_until(|| !front.has_clients())).await;
     timeout(DRAIN_PATIENCE, node.pool.note_now()).await;
     tracing::info!(address, "left the cluster");
     Ok(())
+}
+
+/// C26: a process that has found a second pool refuses its clients, and does not exit. Its supervisor would start another,
+/// which might see only one of the two.
+fn stays_for(setup: &Setup, error: &PoolError) -> bool {
+    let is_fork = matches!(error, PoolError::RunsTwice(_));
+    if is_fork && setup.process.fork.set(error.clone()).is_ok() {
+        tracing::error!("{error}");
+    }
+    is_fork
+}
+
+/// By any thread of the process. This only gives the errors their reason: nothing has been served since (C42).
+async fn fork_found(setup: &Setup) -> PoolError {
+    loop {
+        match setup.process.fork.get() {
+            Some(error) => return error.clone(),
+            None => sleep(FORK_INTERVAL).await,
+        }
+    }
 }
 
 fn bind(address: &str) -> Result<Listener, Error> {
@@ -149,7 +176,15 @@ async fn open_pool(
     let asked_to_leave = async { leave.receive(&mut Vec::new()).await };
     let (turn_clients_away, asked_to_leave) = (pin!(turn_clients_away), pin!(asked_to_leave));
     let opening = pin!(async {
-        let pool = Pool::open_telling(&setup.config.pool, &setup.config.secrets, &wait_for).await?;
+        let opened = Pool::open_telling(&setup.config.pool, &setup.config.secrets, &wait_for).await;
+        let pool = match setup.process.fork.get().cloned().map_or(opened, Err) {
+            Err(error) if stays_for(setup, &error) => {
+                wait_for(&error.to_string());
+                std::future::pending().await
+            }
+            opened => opened?,
+        };
+        pool.share_forks(&setup.process.fork);
         pool.insist_on(setup.config.wanted_pool, &setup.config.pool)?;
         if let Some(zone) = &setup.config.zone
             && !pool.set_own_zone(zone)

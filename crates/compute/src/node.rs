@@ -12,7 +12,7 @@ use tenure_control::{AddressTooLong, Control, Identity, ProcessId};
 use tenure_front::metrics::Reading;
 use tenure_front::{Backend, Batch, BriefRead, Credentials, Front, Heat, Operation};
 use tenure_host::{Instant, Stream, sleep, spawn, timeout};
-use tenure_orders::news::{News, WantedEvents};
+use tenure_orders::news::{Listening, News, WantedEvents};
 use tenure_orders::{Answer, Answered, Layout, NodeId, Order, PartitionId, handshake, login};
 use tenure_owner::{Neighbour, Owner, Trust};
 use tenure_pool::{Leases, Pool};
@@ -70,7 +70,7 @@ pub fn start(setup: Rc<Setup>, pool: Pool) -> Result<(Rc<Node>, Rc<Front>), Addr
         login_delays: process.login_delays.clone(),
         login_salt: process.id(),
     };
-    let gateways = Gateways::new(owner.clone(), control.clone());
+    let gateways = Gateways::new(owner.clone(), control.clone(), pool.clone());
     let node = Rc::new(Node { setup, pool, owner, control, gateways });
     let view = node.control.view();
     let front = tenure_front::start(front_config, routes::of(&view), heat, node.clone());
@@ -105,6 +105,18 @@ impl Neighbour for OwnFront {
 
     fn hear(&self, news: News) {
         tenure_front::hear(&self.get(), None, news);
+    }
+
+    async fn room_for_news(&self) {
+        tenure_front::room_for_news(&self.get()).await;
+    }
+
+    fn name(&self) -> u128 {
+        self.get().name()
+    }
+
+    async fn tell_owner(&self, partition: PartitionId, listening: Listening) -> bool {
+        tenure_front::tell_owner(&self.get(), partition, listening).await.is_ok()
     }
 
     fn map_life(&self) -> Duration {
@@ -164,12 +176,12 @@ impl Backend for Node {
             let caller = stream.ends().map_or(Ipv4Addr::UNSPECIFIED.into(), |ends| ends.remote.ip());
             // Another salt than for passwords, so that a client's mistakes do not delay a node on its machine.
             let delay = setup.process.login_delays.of(caller, !setup.process.id());
-            let is_peer =
+            let version =
                 handshake::authenticate(&stream, setup.config.peer_secrets(), delay, me, &hello).await;
-            if is_peer {
-                spawn(async move { owner.serve(&stream, Trust::Node).await });
+            if let Some(version) = version {
+                spawn(async move { owner.serve(&stream, Trust::Node, version).await });
             }
-            is_peer
+            version.is_some()
         })
     }
 
@@ -202,10 +214,11 @@ impl Backend for Node {
         self.owner.store.clock().time().latest_ms
     }
 
-    fn confirmed_time_ms(&self, patience: Duration) -> LocalBoxFuture<'_, Result<u64, String>> {
+    fn confirmed_time_us(&self, patience: Duration) -> LocalBoxFuture<'_, Result<u64, String>> {
         Box::pin(async move {
-            let time = self.owner.store.clock().confirmed_time(patience).await;
-            time.map(|time| time.latest_ms).map_err(|error| error.to_string())
+            let clock = self.owner.store.clock();
+            let time = clock.confirmed_time(patience).await;
+            time.map(|time| clock.refine(time.latest_ms)).map_err(|error| error.to_string())
         })
     }
 

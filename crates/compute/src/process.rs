@@ -56,7 +56,10 @@ pub struct PlannerTask {
 impl PlannerTask {
     /// Returns once the nodes have left.
     pub async fn run(self) {
-        let opened = |pool| spawn(count_traffic(self.process.clone(), pool));
+        let opened = |pool: Pool| {
+            pool.share_forks(&self.process.fork);
+            spawn(count_traffic(self.process.clone(), pool))
+        };
         self.thread.run(&self.secrets, opened).await;
     }
 }

@@ -52,6 +52,7 @@ pub fn read(node: &Node) -> Vec<Reading> {
         ("Pool", Level, "pool_used_percent", ((1.0 - store.pool_free_share) * 100.0).round() as u64, "Segments in use on the fullest memory node that this node uses, from samples"),
         ("Pool", Level, "pool_full", store.pool_full.into(), "Whether puts are being refused"),
         ("Pool", Level, "pool_stranded_bytes", store.stranded_bytes, "Space whose freeing a crash cut short, until its memory node restarts; from samples"),
+        ("Pool", Level, "pool_generation", pool.generation().into(), "Rises when a loss is accepted, or the pool is renamed"),
         ("Pool", Level, "pool_members_unreachable", unreachable as u64, "Memory nodes that this node cannot use"),
         ("Cache", Counter, "cache_value_hits", store.cache_value_hits, "Reads answered with no pool access"),
         ("Cache", Counter, "cache_pointer_hits", store.cache_pointer_hits, "Reads that needed only the record"),

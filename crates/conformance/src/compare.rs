@@ -48,13 +48,40 @@ pub fn compare(script: Script, steps: usize, tenure: &mut impl Server, valkey: &
             shortened(format!("{} {:?}", ours.markers.escape_ascii(), ours.value)),
             shortened(format!("{} {:?}", theirs.markers.escape_ascii(), theirs.value)),
         );
+        let (our_events, their_events) = (tenure.take_events(), events_until_quiet(&command, valkey));
+        assert!(
+            agree_on_events(&command[0], our_events.clone(), their_events.clone()),
+            "seed {seed}, step {step}: {}\nTenure: {our_events:?}\nValkey: {their_events:?}",
+            shortened(format!("{command:?} -> {:?}", theirs.value)),
+        );
         match (theirs.value.as_text(), &command[0][..]) {
             (Some("QUEUED"), _) | (Some("OK"), "MULTI") => queued.push(command),
             (_, "EXEC" | "DISCARD") => queued.clear(),
-            (_, "SPOP") if command.len() > 1 => pop_the_same(&command[1], &ours.value, &theirs.value, valkey),
+            (_, "SPOP") if command.len() > 1 => {
+                pop_the_same(&command[1], &ours.value, &theirs.value, valkey);
+                valkey.take_events();
+            }
             _ => {}
         }
     }
+}
+
+/// Valkey's `MSETEX` stores keys whose deadline has passed, and only a later command finds them expired.
+fn events_until_quiet(command: &[String], valkey: &mut impl Server) -> Vec<[String; 2]> {
+    let mut events = valkey.take_events();
+    if events.iter().any(|[_, event]| event == "expire") {
+        valkey.ask(&[&["EXISTS".into()], command].concat());
+        events.extend(valkey.take_events());
+    }
+    events
+}
+
+fn agree_on_events(name: &str, mut ours: Vec<[String; 2]>, mut theirs: Vec<[String; 2]>) -> bool {
+    // Each key's events have an order. These commands take their keys in another.
+    if matches!(name, "MSETEX" | "XREADGROUP") {
+        [&mut ours, &mut theirs].into_iter().for_each(|events| events.sort_by_key(|[key, _]| key.clone()));
+    }
+    ours == theirs
 }
 
 /// Reads each key whole from both servers, and panics at the first difference.
@@ -95,9 +122,19 @@ fn is_unspecified(command: &[String], valkey: &mut impl Server, is_in_transactio
     if has("BYPOLYGON") && has_degrees(1.0) && has_degrees(-1.0) {
         return true;
     }
+    if !is_in_transaction && overlooks_members(command, valkey) == Some(true) {
+        return true;
+    }
     // Valkey saturates the least integer upwards.
     if has("SAT") && has(&i64::MIN.to_string()) {
         return true;
+    }
+    // Appending can make a hexadecimal float.
+    if let [name, key, _] = command
+        && name.eq_ignore_ascii_case("INCRBYFLOAT")
+        && !is_in_transaction
+    {
+        return valkey.ask(&["GETRANGE", key, "0", "1"]).value.as_text() == Some("0x");
     }
     // Its error leaves no new consumer behind.
     if has("XREADGROUP") && has("BLOCK") {
@@ -111,6 +148,29 @@ fn is_unspecified(command: &[String], valkey: &mut impl Server, is_in_transactio
     is_in_transaction
         || score(end("0")) != score(end("-1"))
             && (has("LIMIT") || valkey.ask(&["OBJECT", "ENCODING", key]).value.as_text() != Some("listpack"))
+}
+
+/// Whether Valkey's search of a circle leaves out members that lie within it by Valkey's own measure. It can if the circle
+/// has a pole in it.
+fn overlooks_members(command: &[String], valkey: &mut impl Server) -> Option<bool> {
+    /// No place is nearer to a pole.
+    const LEAST_MILES: f64 = 340.0;
+    let words = Vec::from_iter(command.iter().map(String::as_str));
+    let option = |name: &str, length| words.windows(length).find(|words| words[0].eq_ignore_ascii_case(name));
+    let (centre, size) = match words[0].to_uppercase().trim_end_matches("_RO") {
+        "GEORADIUS" => ([&["FROMLONLAT"], words.get(2..4)?].concat(), words.get(4..6)?),
+        "GEORADIUSBYMEMBER" => (vec!["FROMMEMBER", words.get(2)?], words.get(3..5)?),
+        _ => (option("FROMLONLAT", 3).or(option("FROMMEMBER", 2))?.to_vec(), &option("BYRADIUS", 3)?[1..]),
+    };
+    let key = words[1 + usize::from(words[0].eq_ignore_ascii_case("GEOSEARCHSTORE"))];
+    let radius: f64 = size[0].parse().ok().filter(|&radius| radius > LEAST_MILES)?;
+    let is_within =
+        |found: &&Value| leaves(found)[1].as_text().and_then(|text| text.parse().ok()) < Some(radius);
+    let [found, all] = [size[0], "1e9"].map(|reach| {
+        let search = [&["GEOSEARCH", key], &centre[..], &["BYRADIUS", reach, size[1], "WITHDIST"]].concat();
+        Some(valkey.ask(&search).value.as_array()?.iter().filter(is_within).count())
+    });
+    Some(found? < all?)
 }
 
 fn would_wait(ours: &Value, theirs: &Value) -> bool {

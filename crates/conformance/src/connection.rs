@@ -1,8 +1,9 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
+use tenure_fleet::dial;
 use tenure_resp::{Element, ReplyParser, Value, write_request};
 
 #[derive(Debug, PartialEq, Eq)]
@@ -38,19 +39,43 @@ impl Answer {
 pub trait Server {
     fn ask(&mut self, command: &[impl AsRef<[u8]>]) -> Answer;
 
+    /// Each key and its event, since this was last asked. Only a server that is listened to has any.
+    fn take_events(&mut self) -> Vec<[String; 2]> {
+        Vec::new()
+    }
+
     /// Sends a command whose arguments are separated by spaces.
     fn say(&mut self, line: &str) -> Value {
         self.ask(&line.split(' ').collect::<Vec<_>>()).value
     }
 }
 
-pub struct Connection(TcpStream);
+pub struct Connection {
+    stream: TcpStream,
+    address: SocketAddr,
+    /// The commands that a new connection must repeat.
+    greeting: Vec<Vec<Vec<u8>>>,
+}
 
 impl Connection {
     pub fn open(address: SocketAddr) -> Connection {
-        let stream = TcpStream::connect(address).expect("the server listens");
-        stream.set_read_timeout(Some(Duration::from_secs(30))).expect("the time-out is valid");
-        Connection(stream)
+        let stream = dial(address, None, Duration::from_secs(30)).expect("the server listens");
+        Connection { stream, address, greeting: Vec::new() }
+    }
+
+    /// As [`Server::say`], but after `TRYAGAIN` it connects anew and asks again, for a minute at most. A connection to a
+    /// node never serves a slot that it has refused.
+    pub fn insist(&mut self, line: &str) -> Value {
+        let began = Instant::now();
+        loop {
+            match self.say(line) {
+                Value::Error(text) if text.starts_with(b"TRYAGAIN") && began.elapsed().as_secs() < 60 => {}
+                answer => return answer,
+            }
+            for command in std::mem::replace(self, Connection::open(self.address)).greeting {
+                assert_ne!(self.ask(&command).marker, '-', "a new connection takes the same greeting");
+            }
+        }
     }
 }
 
@@ -58,13 +83,17 @@ impl Server for Connection {
     fn ask(&mut self, command: &[impl AsRef<[u8]>]) -> Answer {
         let mut buffer = BytesMut::new();
         write_request(&mut buffer, command);
-        self.0.write_all(&buffer.split()).expect("the server reads");
+        self.stream.write_all(&buffer.split()).expect("the server reads");
         let mut chunk = [0; 1 << 16];
         loop {
-            let received = self.0.read(&mut chunk).expect("the server answers");
+            let received = self.stream.read(&mut chunk).expect("the server answers");
             assert!(received > 0, "the server closed the connection");
             buffer.extend_from_slice(&chunk[..received]);
             if let Some(answer) = Answer::parse(&buffer) {
+                let name = command[0].as_ref().to_ascii_uppercase();
+                if matches!(&name[..], b"AUTH" | b"HELLO" | b"RESET" | b"SELECT") && answer.marker != '-' {
+                    self.greeting.push(command.iter().map(|word| word.as_ref().to_vec()).collect());
+                }
                 return answer;
             }
         }

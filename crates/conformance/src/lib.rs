@@ -6,6 +6,7 @@
 
 mod compare;
 mod connection;
+mod listened;
 mod model;
 mod script;
 mod templates;
@@ -13,6 +14,7 @@ mod valkey;
 
 pub use compare::{assert_same_keys, compare};
 pub use connection::{Answer, Connection, Server};
+pub use listened::Listened;
 pub use model::Model;
 pub use script::Script;
 pub use templates::Family;

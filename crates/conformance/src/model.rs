@@ -1,15 +1,18 @@
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
 use bytes::{Bytes, BytesMut};
 use tenure_collections::testing::MemoryPages;
-use tenure_collections::{Pages, Shape, Update};
+use tenure_collections::{Lifetime, Pages, Shape, Update};
 use tenure_commands::{
-    Access, Call, Entry, HASH, Keyspace, Sequence, ServerCommand, describe_commands, is_collection, type_of,
+    Access, Call, Entry, Events, HASH, Keyspace, Message, Messenger, Sequence, ServerCommand,
+    describe_commands, is_collection, type_of,
 };
 use tenure_resp::{Protocol, Reply, Request};
 use tenure_scripts::{Library, Run};
 
+use crate::listened::{ALL_EVENTS, event_of};
 use crate::{Answer, Server};
 
 type Map = BTreeMap<Bytes, (u8, Option<u64>, Bytes)>;
@@ -28,6 +31,26 @@ pub struct Model {
     /// To any key. It serves as every key's version.
     pub writes: u128,
     scripts: Library,
+    listener: Option<Listener>,
+}
+
+#[derive(Default)]
+struct Listener(RefCell<Vec<[String; 2]>>);
+
+impl Messenger for Listener {
+    fn count_listeners(&self, _: &Message) -> usize {
+        0
+    }
+
+    fn deliver(&self, message: Message) {
+        self.0.borrow_mut().push(event_of(&message.channel, &message.payload));
+    }
+
+    fn pass_back(&self, _: Message) {}
+
+    fn events(&self) -> Events {
+        Events::parse(ALL_EVENTS.as_bytes()).expect("it is a setting")
+    }
 }
 
 impl Model {
@@ -42,7 +65,30 @@ impl Model {
             map: Map::new(),
             writes: 0,
             scripts: Library::default(),
+            listener: None,
         }
+    }
+
+    /// One that makes every keyspace event.
+    pub fn listened(protocol: Protocol) -> Model {
+        Model { listener: Some(Listener::default()), ..Model::new(protocol) }
+    }
+
+    /// One step of what a store does unasked (S49). False if none was due.
+    pub fn tidy(&mut self, key: &str) -> bool {
+        let Some((kind, deadline_ms, head)) = self.map.get_mut(key.as_bytes()) else { return false };
+        if Lifetime::of(*kind, *deadline_ms, head).untidy_ms.is_none_or(|ms| ms > self.now_ms) {
+            return false;
+        }
+        let update = loop {
+            match tenure_commands::tidy(*kind, head, &self.pages, |ms| ms <= self.now_ms) {
+                Some(update) => break update,
+                None => assert!(self.pages.load_missed() > 0, "{key} cannot be tidied"),
+            }
+        };
+        *head = update.head;
+        self.pages.store(update.pages);
+        true
     }
 
     pub fn encoded_reply(&mut self, command: &[impl AsRef<[u8]>]) -> BytesMut {
@@ -67,7 +113,7 @@ impl Model {
             }
             Ok(call) => {
                 let mut keys = CheckedKeys::new(self, &call, call.access());
-                if call.is_light() {
+                if call.is_light() && keys.messenger().is_none() {
                     call.execute(&mut keys, &mut reply);
                     while keys.model.pages.load_missed() > 0 {
                         reply.rewind(0);
@@ -91,6 +137,10 @@ impl Server for Model {
     fn ask(&mut self, command: &[impl AsRef<[u8]>]) -> Answer {
         Answer::parse(&self.encoded_reply(command)).expect("the reply is whole")
     }
+
+    fn take_events(&mut self) -> Vec<[String; 2]> {
+        self.listener.as_ref().map(|listener| listener.0.take()).unwrap_or_default()
+    }
 }
 
 struct CheckedKeys<'a> {
@@ -104,6 +154,12 @@ struct CheckedKeys<'a> {
 impl<'a> CheckedKeys<'a> {
     fn new(model: &'a mut Model, call: &'a Call, access: Access) -> CheckedKeys<'a> {
         CheckedKeys { model, call, access, changed: false, has_just_stopped: false }
+    }
+
+    fn living(&self, name: &[u8]) -> Option<&(u8, Option<u64>, Bytes)> {
+        self.model.map.get(name).filter(|(kind, deadline_ms, value)| {
+            Lifetime::of(*kind, *deadline_ms, value).end_ms.is_none_or(|end_ms| end_ms > self.model.now_ms)
+        })
     }
 
     fn note_write(&mut self) {
@@ -141,12 +197,17 @@ impl Keyspace for CheckedKeys<'_> {
     }
 
     fn get(&self, key: usize) -> Option<Entry<'_>> {
-        let &(kind, deadline_ms, ref value) = self.model.map.get(&self.name(key, Access::Overwrite))?;
-        deadline_ms.is_none_or(|deadline_ms| deadline_ms > self.now_ms()).then_some(Entry {
-            kind,
-            deadline_ms,
-            value: if self.needs_value(key) { value } else { &[] },
-        })
+        let &(kind, deadline_ms, ref value) = self.living(&self.name(key, Access::Overwrite))?;
+        let is_needed = self.needs_value(key) || tenure_commands::may_have_field_deadlines(kind);
+        Some(Entry { kind, deadline_ms, value: if is_needed { value } else { &[] } })
+    }
+
+    fn is_present(&self, key: usize) -> Option<bool> {
+        Some(self.living(self.call.key(key)).is_some())
+    }
+
+    fn messenger(&self) -> Option<&dyn Messenger> {
+        self.model.listener.as_ref().map(|listener| listener as &dyn Messenger)
     }
 
     fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {

@@ -221,3 +221,29 @@ fn no_loaded_value_makes_a_command_panic() {
         assert!(loaded > 10, "{family:?}: {loaded}");
     }
 }
+
+#[test]
+fn a_capped_stream_stays_short_at_any_limit() {
+    for limit in [1, 50, 99, 100, 101] {
+        let mut model = Model::new(Protocol::Resp2);
+        for _ in 0..1000 {
+            model.say(&format!("XADD stream MAXLEN ~ 100 LIMIT {limit} * field value"));
+        }
+        assert!(matches!(model.say("XLEN stream"), Value::Integer(100..200)), "{limit}");
+    }
+}
+
+#[test]
+fn places_at_the_edges_of_the_map_are_each_found_once() {
+    for (longitude, pole) in [("180", "85.05112878"), ("180", "-85.05112878"), ("-180", "85.05112878")] {
+        let mut model = Model::new(Protocol::Resp2);
+        for name in 0..80 {
+            model.say(&format!("GEOADD edge {longitude} {} {name}", name - 40));
+            model.say(&format!("GEOADD corner {longitude} {pole} {name}"));
+        }
+        let mut count = |search: &str| model.say(&format!("GEOSEARCH {search}")).as_array().unwrap().len();
+        assert!((0..80).all(|name| count(&format!("edge FROMMEMBER {name} BYRADIUS 0 m")) == 1));
+        assert_eq!(count("edge FROMMEMBER 40 BYRADIUS 9000 km"), 80);
+        assert_eq!(count("corner FROMMEMBER 0 BYRADIUS 100 km"), 80);
+    }
+}

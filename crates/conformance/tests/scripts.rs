@@ -79,3 +79,20 @@ fn random_patterns_match_the_same() {
     });
     assert_same(&Vec::from_iter(commands));
 }
+
+/// A script pauses every few instructions, so its pauses count those without judging a speed.
+#[test]
+fn next_pairs_and_rawget_take_no_more_instructions_than_other_functions() {
+    let pauses_for = |function: &str| {
+        let mut model = Model::new(Protocol::Resp2);
+        let script = format!("local f, t = {function}, {{7, 8}} for _ = 1, 50000 do f(t, 1) end return 1");
+        assert_eq!(model.encoded_reply(&["EVAL", &script, "0"]), ":1\r\n");
+        model.pauses
+    };
+    let usual = pauses_for("rawequal");
+    assert!(usual > 1000, "{usual}");
+    for function in ["next", "pairs", "rawget"] {
+        let pauses = pauses_for(function);
+        assert!(pauses <= usual + usual / 20, "{function} took {pauses} pauses, against {usual}");
+    }
+}

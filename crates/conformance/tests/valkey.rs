@@ -1,12 +1,13 @@
 //! The command crate against a real Valkey.
 
-use tenure_conformance::{Family, Model, Script, Server, Valkey, compare};
+use tenure_conformance::{Family, Listened, Model, Script, Server, Valkey, compare};
 use tenure_resp::Protocol;
 
-/// `ROUNDS=35` makes it a million commands of each family.
+/// `ROUNDS=35` makes it a million commands of each family, and `FIRST_SEED` makes them others.
 fn compare_family(family: Family) {
     let valkey = Valkey::start(&["--databases", "1"]);
-    let rounds = std::env::var("ROUNDS").map_or(1, |rounds| rounds.parse().unwrap());
+    let setting = |name, default| std::env::var(name).map_or(default, |number| number.parse().unwrap());
+    let (rounds, first_seed) = (setting("ROUNDS", 1), setting("FIRST_SEED", 0));
     // On both sides of the sizes at which either server changes its form, and at which a command pauses.
     let sizes = [
         (6, 5000),
@@ -19,13 +20,21 @@ fn compare_family(family: Family) {
         (1200, 600),
         (6000, 150),
     ];
-    for (seed, &(members, steps)) in sizes.iter().cycle().take(sizes.len() * rounds).enumerate() {
+    for (seed, &(members, steps)) in (first_seed..).zip(sizes.iter().cycle().take(sizes.len() * rounds)) {
         let (protocol, hello) = [(Protocol::Resp2, "HELLO 2"), (Protocol::Resp3, "HELLO 3")][seed % 2];
         let (mut connection, mut model) = (valkey.connect(), Model::new(protocol));
         model.max_value_bytes = 1 << 30;
         connection.say(hello);
         connection.say("FLUSHALL");
         compare(Script::of(family, members, seed as u64), steps, &mut model, &mut connection);
+    }
+    // The same with events, which take a further round trip for each command.
+    let sizes = [(3, 4000), (12, 3000), (6000, 100)];
+    for (seed, &(members, steps)) in (first_seed..).zip(sizes.iter().cycle().take(sizes.len() * rounds)) {
+        let (mut listened, mut model) = (Listened::open(valkey.address()), Model::listened(Protocol::Resp2));
+        model.max_value_bytes = 1 << 30;
+        listened.say("FLUSHALL");
+        compare(Script::of(family, members, seed as u64), steps, &mut model, &mut listened);
     }
 }
 

@@ -5,6 +5,7 @@ use std::future::pending;
 use std::time::Duration;
 
 use tenure_host::{now, sleep, spawn, timeout};
+use tenure_partition::Intent;
 use tenure_pool::{Leases, MemberId, PartitionId, Pool};
 
 use crate::board::cell::{Beat, BoardCell, Serial};
@@ -56,7 +57,7 @@ impl Holder for NoPartitions {
         pending().await
     }
 
-    async fn receive(&self, _: PartitionId, _: Duration, _: impl Fn() -> bool) -> Result<u64, Infallible> {
+    async fn receive(&self, _: PartitionId, _: Duration, _: impl Fn() -> Intent) -> Result<u64, Infallible> {
         pending().await
     }
 

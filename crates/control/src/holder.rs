@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::time::Duration;
 
+use tenure_partition::Intent;
 use tenure_pool::{PartitionId, Pool};
 
 use crate::bars::Bars;
@@ -81,13 +82,13 @@ pub trait Holder: 'static {
         seen_epoch: u32,
     ) -> impl Future<Output = Result<(), Self::Error>>;
 
-    /// Offers to take the partition from its live owner, for as long as it `is_wanted`. That is first asked once the partition
-    /// has been loaded. Returns the pool bytes that this read.
+    /// Offers to take the partition from its live owner, for as long as that is the `intent`. It is first asked once the
+    /// partition has been loaded. Returns the pool bytes that this read.
     fn receive(
         &self,
         partition: PartitionId,
         patience: Duration,
-        is_wanted: impl Fn() -> bool,
+        intent: impl Fn() -> Intent,
     ) -> impl Future<Output = Result<u64, Self::Error>>;
 
     /// Gives the partition to the worker that offers to take it.

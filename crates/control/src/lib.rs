@@ -50,5 +50,6 @@ pub use planner::{PlannerHandle, PlannerThread};
 pub use promptness::{Delay, Promptness};
 pub use reach::Reach;
 pub use shared::Stats;
+pub use tenure_partition::Intent;
 pub use view::{Lister, Node, Route, View};
 pub use worker::{CellId, Identity, MAX_ADDRESS_BYTES, NodeId, Occupant, ProcessId, State, Worker};

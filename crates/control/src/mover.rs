@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::{Instant, hooks, now, random_below, spawn, timeout};
+use tenure_partition::Intent;
 use tenure_pool::PartitionId;
 
 use crate::holder::Holder;
@@ -25,8 +26,6 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const OFFER_LIFE: Duration = Duration::from_secs(15);
 /// A receiver whose attempts have failed for this long leaves its moves to others.
 const FUTILE: Duration = Duration::from_secs(1);
-/// A giver may accept it for this long after the plan has changed.
-const LATE_GIVER: Duration = PATIENCE.saturating_mul(2);
 /// The pause before the same move is tried again, and the most that failures stretch it to.
 const RETRY: Duration = Duration::from_millis(50);
 const SLOWEST_RETRY: Duration = Duration::from_millis(400);
@@ -263,13 +262,16 @@ impl<H: Holder> Mover<H> {
                 tracing::info!(partition, epoch, from_cell, from, took_ms, ?cause, "took over a partition");
             }
             Duty::Receive => {
-                let (began, planned_at, loaded_at) = (now(), Cell::new(now()), OnceCell::new());
-                let is_wanted = || {
+                let (began, loaded_at) = (now(), OnceCell::new());
+                let intent = || {
                     loaded_at.get_or_init(now);
-                    planned_at.update(|then| if self.is_planned_here(partition) { now() } else { then });
-                    planned_at.get().elapsed() < LATE_GIVER && self.can_receive(partition)
+                    match () {
+                        () if !self.can_receive(partition) => Intent::Abandon,
+                        () if self.is_planned_here(partition) => Intent::Receive,
+                        () => Intent::Withdraw,
+                    }
                 };
-                let bytes = holder.receive(partition, OFFER_LIFE, is_wanted).await.map_err(text)?;
+                let bytes = holder.receive(partition, OFFER_LIFE, intent).await.map_err(text)?;
                 let took = *loaded_at.get_or_init(now) - began;
                 self.intake.update(|intake| intake.after_arrival(took, shared.round_trip.get(), now()));
                 let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);

@@ -41,7 +41,7 @@ pub trait Backend {
     /// The cluster's time, since the Unix epoch.
     fn time_ms(&self) -> u64;
     /// The same, once another machine's clock has been read, which shows any pause of this machine.
-    fn confirmed_time_ms(&self, patience: Duration) -> LocalBoxFuture<'_, Result<u64, String>>;
+    fn confirmed_time_us(&self, patience: Duration) -> LocalBoxFuture<'_, Result<u64, String>>;
     /// Tells once of a pause that no clock here counted: the last instant that is known to be before it.
     fn take_uncounted_pause(&self) -> Option<Instant>;
 

@@ -1,4 +1,4 @@
-//! S25, at a gateway: which reads a write carries, and what has become of them. See [`Escorted`].
+//! S25: which reads a forwarded write carries, and what has become of them. See [`Escorted`].
 //!
 //! A read whose answer is lost cannot be run again once a later write of its keys may have run. Each such write that
 //! leaves gives the read a **cover**, from which it then gets its reply.
@@ -9,13 +9,14 @@ use std::rc::Rc;
 use tenure_commands::Call;
 use tenure_orders::{Answer, Escorted, Work};
 
-use crate::operation::{Operation, Operations};
+use crate::client::Port;
+use crate::operation::{Operation, Operations, Origin};
 
 pub enum Escort {
     /// Of a read.
     Covered(Cover),
-    /// Of a write: what is sent for it, and the covers of its reads, in order.
-    Covering(Work, Vec<Cover>),
+    /// Of a write, whose work is [`Escorted`] meanwhile: the covers of its reads, in order.
+    Covering(Vec<Cover>),
 }
 
 pub type Cover = Rc<RefCell<Outcome>>;
@@ -30,7 +31,7 @@ pub enum Outcome {
     Void,
 }
 
-/// Gathers the reads for one write.
+/// Gathers the reads for one write. Equal ones count once.
 #[derive(Default)]
 pub struct Gathering {
     reads: Vec<Call>,
@@ -40,71 +41,63 @@ pub struct Gathering {
 }
 
 impl Gathering {
-    /// `can_carry`: the write has a receipt of this gateway's.
-    pub fn add(&mut self, read: &mut Operation, can_carry: bool) {
-        // A write that carries it has all its keys, so this one runs only behind that.
-        if read.cover().is_some() {
-            return;
-        }
-        let call = if let Work::Call(call) = &read.order.work
-            && can_carry
-        {
-            Some(call)
-        } else {
-            None
-        };
-        let cover = match call.and_then(|call| self.place_of(call)) {
-            Some(place) => self.covers[place].clone(),
-            None => Rc::new(RefCell::new(Outcome::Ended(Answer::Unknown))),
-        };
-        read.escort = Some(Box::new(Escort::Covered(cover)));
-    }
-
-    fn place_of(&mut self, call: &Call) -> Option<usize> {
+    /// `None` if the write cannot carry it.
+    pub fn add(&mut self, read: &Work) -> Option<Cover> {
+        let Work::Call(call) = read else { return None };
         let frame = call.request().frame();
-        self.reads.iter().position(|known| known.request().frame() == frame).or_else(|| {
-            (self.keys, self.bytes) = (self.keys + call.key_count(), self.bytes + frame.len());
-            (self.keys <= Escorted::MOST_KEYS && self.bytes <= Escorted::MOST_BYTES).then(|| {
-                self.reads.push(call.clone());
-                self.covers.push(Rc::new(RefCell::new(Outcome::Open(Vec::new()))));
-                self.reads.len() - 1
-            })
-        })
+        if let Some(place) = self.reads.iter().position(|known| known.request().frame() == frame) {
+            return Some(self.covers[place].clone());
+        }
+        (self.keys, self.bytes) = (self.keys + call.key_count(), self.bytes + frame.len());
+        self.reads.push(call.clone());
+        self.covers.push(Rc::new(RefCell::new(Outcome::Open(Vec::new()))));
+        self.covers
+            .last()
+            .filter(|_| self.keys <= Escorted::MOST_KEYS && self.bytes <= Escorted::MOST_BYTES)
+            .cloned()
     }
 
     pub fn give_to(self, write: &mut Operation) {
-        if !self.reads.is_empty() {
-            let work =
-                Work::Escorted(Box::new(Escorted { write: write.order.work.clone(), reads: self.reads }));
-            write.escort = Some(Box::new(Escort::Covering(work, self.covers)));
-        }
+        let escorted = Escorted { write: write.order.work.clone(), reads: self.reads };
+        write.order.work = Work::Escorted(Box::new(escorted));
+        write.escort = Some(Box::new(Escort::Covering(self.covers)));
     }
 }
 
 impl Operation {
+    /// On the cluster port, what is forwarded is mostly a hot key's, whose writes must stay cheap.
+    #[inline]
+    pub(crate) fn is_under_escort(&self) -> bool {
+        matches!(&self.origin, Origin::Client(client, _) if client.port != Port::Cluster)
+            && self.order.work.key_count() > 0
+            && !self.order.work.is_keyless()
+    }
+
     /// Of a read that a write of its keys may have overtaken.
     pub(crate) fn cover(&self) -> Option<Cover> {
         let Escort::Covered(cover) = self.escort.as_deref()? else { return None };
         (!matches!(*cover.borrow(), Outcome::Void)).then(|| cover.clone())
     }
 
-    /// What goes on a channel.
-    #[inline]
-    pub(crate) fn work_to_send(&self) -> &Work {
-        if let Some(Escort::Covering(work, _)) = self.escort.as_deref() { work } else { &self.order.work }
-    }
-
-    /// For one that has come back, and has never run.
-    pub(crate) fn void_covers(&mut self) {
-        if let Some(Escort::Covering(_, covers)) = self.escort.as_deref() {
-            for cover in covers {
-                let outcome = cover.replace(Outcome::Void);
-                assert!(
-                    matches!(outcome, Outcome::Open(reads) if reads.is_empty()),
-                    "reads wait only for a repeat"
-                );
-            }
+    /// Before a read is sent again.
+    pub(crate) fn drop_void_cover(&mut self) {
+        if !self.order.writes() && self.cover().is_none() {
             self.escort = None;
         }
+    }
+
+    #[inline]
+    pub(crate) fn carries_reads(&self) -> bool {
+        matches!(self.order.work, Work::Escorted(_))
+    }
+
+    /// Leaves a write with its own work.
+    pub(crate) fn take_covers(&mut self) -> Vec<Cover> {
+        let Work::Escorted(escorted) = &self.order.work else { return Vec::new() };
+        self.order.work = escorted.write.clone();
+        let Some(Escort::Covering(covers)) = self.escort.take().map(|escort| *escort) else {
+            unreachable!("it was given both at once")
+        };
+        covers
     }
 }

@@ -14,7 +14,7 @@
 //! | `replies` | Puts its answer in its connection's queue, which the layer that owns the socket empties |
 //! | `state` | The [`Front`] itself, for all the layers above |
 //! | `operation`, `escort`, `channel`, `client` | The parts of that state |
-//! | `backend`, `flight`, `heat`, `latency`, `config` | Plain data, and one trait |
+//! | `backend`, `fate`, `flight`, `heat`, `latency`, `config` | Plain data, and one trait |
 
 mod backend;
 mod channel;
@@ -22,6 +22,7 @@ mod client;
 mod commands;
 mod config;
 mod escort;
+mod fate;
 mod flight;
 mod forward;
 mod heat;
@@ -45,7 +46,7 @@ pub use config::{Config, Credentials};
 pub use forward::note_replaced;
 pub use heat::Heat;
 pub use leaving::{LONGEST_LINGER, linger};
-pub use news::hear;
+pub use news::{hear, room_for_news, tell_owner};
 pub use operation::{Batch, BriefRead, Operation};
 pub use replies::{settle_batch, settle_gets, spell_out};
 pub use routing::{follow_presences, follow_routes, relay};

@@ -1,7 +1,7 @@
 //! Counters and gauges. `INFO` shows a node's, and `/metrics` the same for all the nodes of a process together.
 
 use tenure_commands::commands;
-use tenure_host::{monitoring, time_busy};
+use tenure_host::{monitoring, os, time_busy};
 
 use crate::latency::{BUCKETS, FIRST_BOUND, Histogram};
 use crate::state::Front;
@@ -143,6 +143,7 @@ pub(crate) fn read(front: &Front) -> Vec<Reading> {
         ("Stats", Counter, "total_net_input_bytes", counters.request_bytes.get(), "Bytes of clients' requests"),
         ("Stats", Counter, "total_net_output_bytes", counters.reply_bytes.get(), "Bytes of their replies"),
         ("Stats", Counter, "busy_microseconds", time_busy().as_micros() as u64, "Time that the thread would have needed had it been saturated"),
+        ("Stats", Counter, "overrun_microseconds", os::turn_overrun().as_micros() as u64, "Processor time by which stretches of work without a pause exceeded 100 ms"),
         ("Stats", Counter, "redirects", counters.redirects.get(), "MOVED replies"),
         ("Stats", Counter, "refusals", counters.refusals.get(), "TRYAGAIN replies"),
         ("Stats", Counter, "unknown_outcomes", counters.unknown_outcomes.get(), "UNKNOWN replies"),

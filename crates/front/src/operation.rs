@@ -25,6 +25,8 @@ pub struct Awaited {
     pub answered: Signal,
     /// Of a command that writes.
     pub client: Option<Rc<Connection>>,
+    /// Of a `PUBLISH`, which is refused in its connection's order, as other requests are.
+    pub place: Option<(Rc<Connection>, Ticket)>,
 }
 
 pub type Operations = Vec<Box<Operation>>;
@@ -57,6 +59,8 @@ pub struct Operation {
     /// A read whose answer was lost, so that those behind it may have run.
     pub(crate) is_in_doubt: bool,
     pub(crate) was_overtaken: bool,
+    /// S25: other connections' later writes may have left before it.
+    pub(crate) was_detained: bool,
     /// That of the order's sending.
     pub(crate) number: Option<Number>,
     pub(crate) escort: Option<Box<Escort>>,
@@ -82,6 +86,7 @@ impl Operation {
                 is_in_doubt,
                 was_overtaken,
                 number,
+                was_detained: false,
                 escort: None,
                 charge,
             },

@@ -1,5 +1,6 @@
 //! A gateway has no owner and no part in the control plane, so its front has only what the bulletins say.
 
+use std::io::IoSlice;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -17,10 +18,10 @@ impl Backend for News {
         News::time_ms(self)
     }
 
-    fn confirmed_time_ms(&self, patience: Duration) -> LocalBoxFuture<'_, Result<u64, String>> {
+    fn confirmed_time_us(&self, patience: Duration) -> LocalBoxFuture<'_, Result<u64, String>> {
         Box::pin(async move {
             timeout(patience, self.refresh()).await.ok_or("no node has told the time")?;
-            Ok(News::time_ms(self))
+            Ok(News::time_ms(self) * 1000)
         })
     }
 
@@ -38,13 +39,23 @@ impl Backend for News {
 
     fn readings(&self) -> Vec<Reading> {
         let age_ms = self.heard_at.get().elapsed().as_millis() as u64;
-        vec![Reading::new((
-            "Cluster",
-            Kind::Level,
-            "routes_age_ms",
-            age_ms,
-            "Since a node last confirmed this gateway's routes",
-        ))]
+        let readings = [
+            (
+                "Cluster",
+                Kind::Level,
+                "routes_age_ms",
+                age_ms,
+                "Since a node last confirmed this gateway's routes",
+            ),
+            (
+                "Pool",
+                Kind::Level,
+                "pool_generation",
+                self.generation.get().into(),
+                "As the nodes have told it",
+            ),
+        ];
+        readings.map(Reading::new).into()
     }
 
     fn run(&self, batch: &mut Batch) {
@@ -54,7 +65,8 @@ impl Backend for News {
         0
     }
     fn note_draining(&self, _: usize) {}
-    fn admit_peer(&self, _: Rc<Stream>, _: Request, _: bool) -> LocalBoxFuture<'static, bool> {
+    fn admit_peer(&self, stream: Rc<Stream>, _: Request, _: bool) -> LocalBoxFuture<'static, bool> {
+        drop(stream.try_write(&[IoSlice::new(b"-ERR this is a gateway, not a Tenure compute node\r\n")]));
         Box::pin(async { false })
     }
     fn losses(&self) -> u64 {

@@ -5,102 +5,101 @@
 
 use std::cell::Cell;
 use std::convert::Infallible;
+use std::future::{pending, ready};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::try_join;
-use tenure_host::{Instant, Stream, TLS_REQUIRED, hooks, now, random_below, sleep, timeout};
+use futures_util::StreamExt;
+use futures_util::future::{Either, select, try_join};
+use futures_util::stream::FuturesUnordered;
+use tenure_host::{Instant, Stream, hooks, now, sleep, timeout};
 use tenure_orders::bulletin::{self, Bulletin};
-use tenure_orders::handshake::Callee;
 use tenure_orders::link::Reader;
-use tenure_orders::login::{self, Login, Purpose};
-use tenure_orders::{Failure, NodeId, Routes};
+use tenure_orders::login::Login;
+use tenure_orders::{Failure, Routes};
 
 use crate::news::News;
+use crate::search::{MOST_PATIENCE, Search};
 
 const IDLE_GAP: Duration = Duration::from_secs(1);
 const DOUBTS_GAP: Duration = Duration::from_millis(10);
 /// For a node's answer. It grows with each that is too slow, so that a distant or overloaded cluster is followed too.
 const LEAST_PATIENCE: Duration = Duration::from_millis(150);
-const MOST_PATIENCE: Duration = Duration::from_secs(2);
 /// The pause after a failure grows by this much with each, up to the longest.
 const RETRY: Duration = Duration::from_millis(2);
 const LONGEST_RETRY: Duration = Duration::from_millis(100);
-/// A node delays all logins from a machine that keeps giving a wrong password.
-const RETRY_OF_LOGIN: Duration = Duration::from_secs(1);
-const COMPLAINT_GAP: Duration = Duration::from_secs(10);
+/// While doubts last, other nodes are asked for their plans this often: first a few, and then twice as many each time.
+const SECOND_OPINIONS_GAP: Duration = Duration::from_millis(500);
+const MOST_SECOND_OPINIONS: usize = 16;
 
 struct Follower {
     news: Rc<News>,
-    login: Login,
+    search: Search,
     patience: Cell<Duration>,
     /// Since the last answer.
     failures: Cell<u32>,
     /// The inquiry that awaits its answer: when it was sent, and [`News::wanted`] then.
     asked: Cell<Option<(Instant, u64)>>,
+    /// Set by each inquiry that has a doubt.
+    has_doubted: Cell<bool>,
 }
 
 pub async fn follow(news: Rc<News>, seeds: Vec<String>, login: Login) {
-    let (failures, asked) = Default::default();
-    let follower = Follower { news, login, patience: Cell::new(LEAST_PATIENCE), failures, asked };
-    let (news, mut tried, mut complained_at) = (&follower.news, Vec::new(), None::<Instant>);
+    let (failures, asked, has_doubted) = Default::default();
+    let (search, patience) = (Search::new(news.clone(), seeds, login), Cell::new(LEAST_PATIENCE));
+    let follower = Follower { news, search, patience, failures, asked, has_doubted };
+    let (search, mut addresses) = (&follower.search, follower.search.addresses(""));
     loop {
-        // The nodes that it knows come first, so that gateways spread over them.
-        let routes = news.routes.borrow().clone();
-        let known = routes.nodes.iter().filter(|node| node.alive).map(|node| &node.address);
-        let Some(address) = any_but(known, &tried).or_else(|| any_but(seeds.iter(), &tried)) else {
-            tried.clear();
-            continue;
-        };
-        let Err(failure) = follower.follow(address).await;
-        hooks::probe("gateway: lost the node that it followed");
-        if follower.failures.get() == 0 {
-            tried.clear();
-        }
-        tried.push(address.clone());
-        follower.failures.update(|count| count.saturating_add(1));
-        if matches!(failure, Failure::Silent) {
-            follower.patience.update(|patience| MOST_PATIENCE.min(patience * 3 / 2));
-        }
-        if !news.is_fresh() && complained_at.is_none_or(|at| at.elapsed() >= COMPLAINT_GAP) {
-            complained_at = Some(now());
-            match &failure {
-                Failure::WrongNode => {
-                    tracing::warn!(node = address, "waiting for the cluster: this node is of another pool")
+        let (address, stream) = search.first_to_answer(addresses, follower.patience.get() / 3).await;
+        let following = pin!(try_join(follower.listen(&stream), follower.inquire(&stream)));
+        addresses = match select(following, pin!(follower.find_later_plan(&address))).await {
+            Either::Left((Err(failure), _)) => {
+                hooks::probe("gateway: lost the node that it followed");
+                search.complain(&address, &failure);
+                follower.failures.update(|count| count.saturating_add(1));
+                if matches!(failure, Failure::Silent) {
+                    follower.patience.update(|patience| MOST_PATIENCE.min(patience * 3 / 2));
                 }
-                Failure::Refused(error) if error.starts_with("NOAUTH") => {
-                    tracing::warn!(
-                        node = address,
-                        "the cluster requires a password; give --cluster-password-file"
-                    )
-                }
-                Failure::Refused(error) if error == TLS_REQUIRED[1..].trim_end() => {
-                    tracing::warn!(node = address, "the cluster requires TLS; give --tls-ca")
-                }
-                failure => tracing::warn!(node = address, "waiting for the cluster: {failure}"),
+                sleep(LONGEST_RETRY.min(RETRY * follower.failures.get())).await;
+                [search.addresses(&address), vec![address.clone()]].concat()
             }
-        }
-        let is_login_wrong = matches!(&failure, Failure::Refused(error) if error.starts_with("WRONGPASS"));
-        sleep(if is_login_wrong {
-            RETRY_OF_LOGIN
-        } else {
-            LONGEST_RETRY.min(RETRY * follower.failures.get())
-        })
-        .await;
+            Either::Right((better, _)) => {
+                hooks::probe("gateway: left a node whose plan was old");
+                [vec![better.clone()], search.addresses(&better)].concat()
+            }
+        };
     }
 }
 
-fn any_but<'a>(addresses: impl Iterator<Item = &'a String>, tried: &[String]) -> Option<&'a String> {
-    let others = Vec::from_iter(addresses.filter(|address| !tried.contains(address)));
-    others.get(random_below(others.len().max(1) as u64) as usize).copied()
-}
-
 impl Follower {
-    async fn follow(&self, address: &str) -> Result<Infallible, Failure> {
-        let pool = self.news.layout.get().map_or(0, |(layout, _)| layout.pool_id);
-        let dial = login::dial(address, &self.login, Callee { pool, node: NodeId(0) }, Purpose::Bulletins);
-        let stream = timeout(self.patience.get(), dial).await.ok_or(Failure::Silent)??;
-        try_join(self.listen(&stream), self.inquire(&stream)).await.map(|(never, _)| never)
+    /// S74. A node that cannot read the plan does not know that its own is old.
+    async fn find_later_plan(&self, followed: &str) -> String {
+        let (mut questions, mut count) = (FuturesUnordered::new(), 1);
+        loop {
+            if questions.is_empty() {
+                self.news.activity.until(|| self.has_doubted.get() && !hooks::sabotaged("S74.stale")).await;
+            }
+            self.has_doubted.set(false);
+            let first_later = async {
+                match questions.by_ref().filter_map(ready).next().await {
+                    Some(address) => address,
+                    None => pending().await,
+                }
+            };
+            if let Some(address) = timeout(SECOND_OPINIONS_GAP, first_later).await {
+                return address;
+            } else if self.has_doubted.get() {
+                count = MOST_SECOND_OPINIONS.min(2 * count);
+                let mut others = Vec::from_iter(self.search.addresses(followed).into_iter().take(count));
+                if count == MOST_SECOND_OPINIONS {
+                    others.extend(self.search.former_addresses().into_iter().take(count));
+                }
+                questions.extend(others.into_iter().map(|address| self.search.has_later_plan(address)));
+            } else {
+                count = 1;
+            }
+        }
     }
 
     async fn inquire(&self, stream: &Stream) -> Result<Infallible, Failure> {
@@ -108,7 +107,9 @@ impl Follower {
         loop {
             let asked_at = now();
             self.asked.set(Some((asked_at, news.wanted.get())));
-            stream.write_all(&bulletin::encode(&news.take_doubts())).await?;
+            let inquiry = news.take_doubts();
+            self.has_doubted.update(|has_doubted| has_doubted || !inquiry.doubted.is_empty());
+            stream.write_all(&bulletin::encode(&inquiry)).await?;
             let answer = news.activity.until(|| self.asked.get().is_none());
             timeout(self.patience.get(), answer).await.ok_or(Failure::Silent)?;
             self.failures.set(0);
@@ -124,8 +125,9 @@ impl Follower {
         let (news, mut reader, mut routes) =
             (&self.news, Reader::new(stream, || ()), Rc::<Routes>::default());
         loop {
-            let Bulletin { layout, max_value_bytes, time_ms, changes }: Bulletin =
-                bulletin::decode(&reader.body().await?)?;
+            let (Bulletin { layout, max_value_bytes, time_ms, changes }, generation) =
+                bulletin::decode_with_generation(&reader.body().await?)?;
+            news.generation.update(|known| known.max(generation));
             let (layout, _) = news.layout.get().unwrap_or((layout, 0));
             if let Some(time_ms) = time_ms
                 && let Some((asked_at, wanted)) = self.asked.take()
@@ -135,7 +137,7 @@ impl Follower {
             if let Some(changes) = changes {
                 routes = changes.apply(&routes, layout)?.into();
                 news.layout.set(Some((layout, max_value_bytes as usize)));
-                news.routes.replace(routes.clone());
+                self.search.note_change(&news.routes.replace(routes.clone()), &routes);
                 news.routes_changed.notify();
             }
         }

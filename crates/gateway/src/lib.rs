@@ -12,6 +12,7 @@ mod config;
 mod following;
 mod lifecycle;
 mod news;
+mod search;
 
 pub use config::Config;
 pub use lifecycle::{CannotListen, run};

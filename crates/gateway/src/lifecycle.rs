@@ -11,7 +11,7 @@ use futures_util::future::{Either, join_all, select};
 use rustc_hash::FxBuildHasher;
 use tenure_front::{Credentials, Front, Port, accept, follow_routes, metrics, retire_all, turn_all_away};
 use tenure_host::monitoring::{self, Monitored};
-use tenure_host::{Listener, now, random, sleep, spawn, timeout};
+use tenure_host::{Listener, now, random, sleep, spawn};
 use tenure_orders::NodeId;
 
 use crate::config::Config;
@@ -21,8 +21,6 @@ use crate::news::{NO_NEWS, News};
 /// Early clients stay in the listener's queue for this long.
 const START_PATIENCE: Duration = Duration::from_secs(3);
 const STOP_PATIENCE: Duration = Duration::from_secs(15);
-const DRAIN_PATIENCE: Duration = Duration::from_secs(5);
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MOST_CLIENTS: usize = 50_000;
 const CLIENT_BUFFER_BYTES: usize = 256 << 20;
 const WAITING: &str = "waiting for the cluster";
@@ -64,12 +62,6 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), C
     // The ports close with this statement.
     select(pin!(until_unneeded), join_all(accepting)).await;
     retire_all(front, now() + STOP_PATIENCE).await;
-    let drain = async {
-        while front.has_clients() {
-            sleep(POLL_INTERVAL).await;
-        }
-    };
-    timeout(DRAIN_PATIENCE, drain).await;
     tracing::info!(address, "stopped");
     Ok(())
 }

@@ -19,6 +19,8 @@ pub struct News {
     /// With the longest value's bytes. Once it is known, no other pool's node is followed.
     pub layout: Cell<Option<(Layout, usize)>>,
     pub routes: RefCell<Rc<Routes>>,
+    /// S83: the greatest that any node has told.
+    pub generation: Cell<u32>,
     pub routes_changed: Signal,
     pub heard_at: Cell<Instant>,
     /// The cluster's time, and an instant at which it was no later.

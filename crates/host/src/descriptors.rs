@@ -9,6 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustix::process::{Resource, getrlimit};
 
 static ACCEPTED: AtomicU64 = AtomicU64::new(0);
+/// Those of the accepted that have yet to say who they are, and give way to others.
+static PENDING: AtomicU64 = AtomicU64::new(0);
 static OWN: AtomicU64 = AtomicU64::new(0);
 static MOST_OWN: AtomicU64 = AtomicU64::new(0);
 
@@ -16,19 +18,31 @@ static MOST_OWN: AtomicU64 = AtomicU64::new(0);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Room {
     Ample,
-    /// Three quarters. The rest is for nodes, and for callers that may yet prove to be nodes.
-    ForNodesOnly,
+    /// Three quarters. The rest is for nodes and gateways, and for callers that may yet prove to be such.
+    ForPeersOnly,
     /// Seven eighths. The rest is for files, name lookups, and links that the node has never had before.
     Exhausted,
 }
 
 pub(crate) fn room() -> Room {
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    match (ACCEPTED.load(Relaxed) + MOST_OWN.load(Relaxed)) * 8 / limit.max(1) {
+    match taken() * 8 / limit() {
         ..6 => Room::Ample,
-        6 => Room::ForNodesOnly,
+        6 => Room::ForPeersOnly,
         _ => Room::Exhausted,
     }
+}
+
+/// Gateways may have half of the room for peers. They need only a client's login, so the rest is kept for nodes.
+pub fn has_room_for_gateway() -> bool {
+    taken().saturating_sub(PENDING.load(Relaxed)) * 16 / limit() < 13
+}
+
+fn taken() -> u64 {
+    ACCEPTED.load(Relaxed) + MOST_OWN.load(Relaxed)
+}
+
+fn limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).max(1)
 }
 
 /// Counts one descriptor until it is dropped.
@@ -38,6 +52,11 @@ impl Counted {
     pub fn accepted() -> Counted {
         ACCEPTED.fetch_add(1, Relaxed);
         Counted(&ACCEPTED)
+    }
+
+    pub fn pending() -> Counted {
+        PENDING.fetch_add(1, Relaxed);
+        Counted(&PENDING)
     }
 
     pub fn own() -> Counted {

@@ -7,6 +7,7 @@
 mod address;
 mod busyness;
 mod carousel;
+mod chores;
 mod clock;
 mod descriptors;
 pub mod hooks;
@@ -33,10 +34,11 @@ use bytes::BytesMut;
 pub use address::{host_and_port, is_path};
 pub use busyness::time_busy;
 pub use carousel::Carousel;
+pub use chores::Chores;
 pub use clock::{Instant, latest_reading, machine, next_tick, now, sleep, sleep_until, timeout, wall_ms};
-pub use descriptors::Room;
+pub use descriptors::{Room, has_room_for_gateway};
 pub use mailbox::{Mailbox, Postbox};
-pub use names::look_up;
+pub use names::{last_resolved, look_up};
 pub use net::{Ends, Listener, Stream};
 pub use pending_callers::PendingCallers;
 pub use prefetch::{prefetch, prefetch_beyond};
@@ -105,8 +107,12 @@ pub trait Host {
     }
     /// About how many bytes have arrived and are still to be read.
     fn unread_bytes(&self, socket: SocketId) -> u64;
-    /// Closes the sending half, behind what has been written.
-    fn finish_sending(&self, socket: SocketId);
+    /// Closes the sending half, behind what has been written. It would block while the host holds any of that itself.
+    fn finish_sending(&self, socket: SocketId) -> io::Result<()>;
+    /// Whether the connection can carry only so much more, and should be replaced.
+    fn is_wearing_out(&self, _socket: SocketId) -> bool {
+        false
+    }
     /// Tells the peer now, and not with the next reply, that its bytes have come.
     fn acknowledge(&self, _socket: SocketId) {}
     fn wake_handle(&self) -> Arc<dyn WakeHandle>;

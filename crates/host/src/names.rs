@@ -50,6 +50,17 @@ pub(crate) fn resolve(
     name.answer.as_ref().map(|(address, _)| address.clone().map_err(io::Error::other)).transpose()
 }
 
+struct Nobody;
+
+impl WakeHandle for Nobody {
+    fn ring(&self) {}
+}
+
+/// Never waits for the name service, so a name's first use gives `None`.
+pub fn last_resolved(text: &str) -> Option<SocketAddr> {
+    resolve(text, &Arc::new(Nobody)).ok()?
+}
+
 /// Waits for the name service, so it is not for a thread that is serving. Later connections use its answer.
 pub fn look_up(text: &str) -> io::Result<SocketAddr> {
     let found = text.to_socket_addrs().map_err(|error| error.to_string());
@@ -73,12 +84,6 @@ mod tests {
     use super::*;
     use crate::os::block_on;
     use crate::{Stream, timeout};
-
-    struct Nobody;
-
-    impl WakeHandle for Nobody {
-        fn ring(&self) {}
-    }
 
     fn known(name: &str) -> SocketAddr {
         resolve(name, &Arc::new(Nobody)).unwrap().unwrap()

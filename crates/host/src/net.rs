@@ -184,9 +184,14 @@ impl Stream {
         if self.is_readable() { self.0.host.unread_bytes(self.0.id) } else { 0 }
     }
 
-    /// See [`Host::finish_sending`].
-    pub fn finish_sending(&self) {
-        self.0.host.finish_sending(self.0.id);
+    /// See [`Host::finish_sending`]. False if it must be repeated once the socket is writable.
+    pub fn finish_sending(&self) -> bool {
+        !matches!(self.0.attempt(WRITE, || self.0.host.finish_sending(self.0.id)), Ok(None))
+    }
+
+    /// See [`Host::is_wearing_out`].
+    pub fn is_wearing_out(&self) -> bool {
+        self.0.host.is_wearing_out(self.0.id)
     }
 
     /// See [`Host::acknowledge`].

@@ -1,5 +1,7 @@
 //! The real machine: Linux, epoll, TCP and Unix sockets.
 
+mod long_turns;
+
 use std::cell::{Ref, RefCell};
 use std::io::{self, ErrorKind, IoSlice};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -20,6 +22,7 @@ use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
+pub use self::long_turns::turn_overrun;
 use crate::busyness::{Direction, note_call};
 use crate::descriptors::{self, Counted};
 use crate::waiting::Waiter;
@@ -61,10 +64,11 @@ pub fn block_on_layer<L: Layer + 'static, T: 'static>(
     runtime.enter(|| crate::spawn(async move { *slot.borrow_mut() = Some(main.await) }));
 
     let mut ready: Vec<epoll::Event> = Vec::new();
-    let mut waiter = Waiter::default();
+    let (mut waiter, mut watch) = (Waiter::default(), long_turns::Watch::new(&*host));
     loop {
         let events = ready.drain(..).flat_map(translate).chain(host.connect_to_names_now_known());
         let due = runtime.turn(events.inspect(|&event| layer.notice(event)));
+        watch.end_turn(&*host);
         if let Some(output) = output.take() {
             return Ok(output);
         }
@@ -318,8 +322,8 @@ impl Host for Os {
         self.socket(socket).and_then(|socket| Ok(rustix::io::ioctl_fionread(&*socket)?)).unwrap_or(0)
     }
 
-    fn finish_sending(&self, socket: SocketId) {
-        _ = self.socket(socket).and_then(|socket| socket.shutdown(std::net::Shutdown::Write));
+    fn finish_sending(&self, socket: SocketId) -> io::Result<()> {
+        self.socket(socket)?.shutdown(std::net::Shutdown::Write)
     }
 
     fn acknowledge(&self, socket: SocketId) {
@@ -337,118 +341,4 @@ impl Host for Os {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::cell::OnceCell;
-    use std::io::Write;
-    use std::mem::MaybeUninit;
-    use std::net::{TcpListener, TcpStream};
-    use std::process::Command;
-
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
-    use super::*;
-    use crate::{Listener, Stream, next_turn, timeout};
-
-    /// A socket that keeps a free port from other tests, and the port's address.
-    fn reserve(address: &str) -> (Socket, String) {
-        let (reservation, any) = resolve(address).unwrap();
-        reservation.bind(&any.into()).unwrap();
-        reservation.set_reuse_address(true).unwrap();
-        let address = reservation.local_addr().unwrap().as_socket().unwrap().to_string();
-        (reservation, address)
-    }
-
-    #[test]
-    fn a_free_port_can_be_taken_while_another_thread_starts_programs() {
-        let starter =
-            std::thread::spawn(|| (0..300).all(|_| Command::new("true").status().unwrap().success()));
-        while !starter.is_finished() {
-            let (_reservation, address) = reserve("127.0.0.1:0");
-            block_on(async move { Listener::bind(&address).map(drop) }).unwrap().unwrap();
-        }
-        assert!(starter.join().unwrap());
-    }
-
-    #[test]
-    fn a_port_that_another_program_would_share_is_refused() {
-        let (other, any) = resolve("127.0.0.2:0").unwrap();
-        other.set_reuse_address(true).unwrap();
-        other.set_reuse_port(true).unwrap();
-        other.bind(&any.into()).unwrap();
-        other.listen(1).unwrap();
-        let address = other.local_addr().unwrap().as_socket().unwrap().to_string();
-        let outcome = block_on(async move { Listener::bind(&address).map(drop) }).unwrap();
-        assert_eq!(outcome.unwrap_err().kind(), ErrorKind::AddrInUse);
-    }
-
-    #[test]
-    fn connections_are_shared_between_the_listeners_of_one_process() {
-        let (_reservation, address) = reserve("127.0.0.3:0");
-        let test = async move {
-            let listeners = [(); 3].map(|()| Listener::bind(&address).unwrap());
-            let _clients = [(); 100].map(|()| TcpStream::connect(&address).unwrap());
-            for listener in &listeners {
-                assert!(timeout(Duration::from_secs(10), listener.accept()).await.is_some());
-            }
-        };
-        block_on(test).unwrap();
-    }
-
-    #[test]
-    fn a_hang_up_behind_unread_bytes_may_be_as_old_as_they_are() {
-        let test = async {
-            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-            let pass_turns = async || {
-                for _ in 0..3 {
-                    next_turn().await;
-                }
-            };
-            for (room, may_be_old) in [(4, true), (64, false)] {
-                let near = Stream::connect(&listener.local_addr().unwrap().to_string()).unwrap();
-                let mut far = listener.accept().unwrap().0;
-                far.write_all(b"eight by").unwrap();
-                near.read(&mut BytesMut::with_capacity(room)).await.unwrap();
-                pass_turns().await;
-                let between = crate::turn();
-                pass_turns().await;
-                if !may_be_old {
-                    assert_eq!(near.try_read(&mut BytesMut::with_capacity(room)).unwrap(), None);
-                }
-                pass_turns().await;
-                assert!(!near.may_have_hung_up_by(between));
-                drop(far);
-                while near.hung_up_at().is_none() {
-                    next_turn().await;
-                }
-                assert_eq!(near.may_have_hung_up_by(between), may_be_old);
-            }
-        };
-        block_on(test).unwrap();
-    }
-
-    #[test]
-    fn one_turn_hears_of_every_ready_socket() {
-        let limit = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
-        let os = Rc::new(OnceCell::<Rc<Os>>::new());
-        let slot = os.clone();
-        let test = async move {
-            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-            let address = listener.local_addr().unwrap().to_string();
-            let connect = |_| (Stream::connect(&address).unwrap(), listener.accept().unwrap().0);
-            let mut pairs: Vec<(Stream, TcpStream)> = (0..2000).map(connect).collect();
-            let read = |stream: &Stream| stream.try_read(&mut BytesMut::with_capacity(8)).unwrap();
-            for (near, far) in &mut pairs {
-                assert_eq!(read(near), None);
-                far.write_all(b"x").unwrap();
-            }
-            // The kernel may defer the delivery of a packet, even to this machine.
-            for id in 0..pairs.len() {
-                while os.get().unwrap().socket(id).unwrap().peek(&mut [MaybeUninit::uninit()]).is_err() {}
-            }
-            next_turn().await;
-            assert!(pairs.iter().all(|(near, _)| read(near) == Some(1)));
-        };
-        block_on_layer(|os| slot.get_or_init(|| os).clone(), test).unwrap();
-    }
-}
+mod tests;

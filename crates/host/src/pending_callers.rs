@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 
+use crate::descriptors::Counted;
 use crate::{Instant, Room, Signal, now, room, runtime, timeout};
 
 /// Many round trips, yet short enough that a full queue of the listener's is worked off within a dialler's patience.
@@ -62,7 +63,7 @@ impl PendingCallers {
         let (arrival, dismissal) =
             ((now(), runtime::with(|core| core.next_serial())), Rc::<Signal>::default());
         self.callers.by_arrival.borrow_mut().insert(arrival, dismissal.clone());
-        let place = Place { callers: self.callers.clone(), arrival };
+        let place = Place { callers: self.callers.clone(), arrival, _descriptor: Counted::pending() };
         async move {
             let _place = place;
             match select(pin!(timeout(patience, introduction)), pin!(dismissal.notified())).await {
@@ -76,6 +77,7 @@ impl PendingCallers {
 struct Place {
     callers: Rc<Callers>,
     arrival: Arrival,
+    _descriptor: Counted,
 }
 
 impl Drop for Place {

@@ -39,7 +39,7 @@ impl<T: PartialEq + Send + Sync + 'static> Reloaded<T> {
                     std::mem::replace(&mut failure, loaded.as_ref().err().map(|error| format!("{error:#}")));
                 match loaded {
                     Ok(value) if *setting.get() != value => {
-                        *setting.0.write().expect(UNPOISONED) = value;
+                        setting.set(value);
                         tracing::info!("reloaded {what}");
                     }
                     Err(error) if failure != earlier => {
@@ -50,6 +50,10 @@ impl<T: PartialEq + Send + Sync + 'static> Reloaded<T> {
             }
         });
         Ok(setting)
+    }
+
+    pub fn set(&self, value: T) {
+        *self.0.write().expect(UNPOISONED) = value;
     }
 
     pub fn get(&self) -> RwLockReadGuard<'_, T> {

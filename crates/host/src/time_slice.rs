@@ -3,7 +3,9 @@
 //! Heartbeats and lease renewals wait for the turn to end, and load alone must never cause a takeover. Counting
 //! requests or bytes cannot ensure that, since a client chooses what each one costs.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::{Bound, RangeBounds};
 use std::time::Duration;
 
 use crate::{Instant, end_of_turn, hooks, latest_reading, next_turn, runtime};
@@ -59,6 +61,33 @@ impl TimeSlice {
         latest_reading() >= self.ends.get() && self.turn.get() == Some(runtime::with(|core| core.turns.get()))
     }
 
+    /// For a loop to call between any two steps.
+    pub async fn pace(&self) {
+        if self.seems_over() {
+            self.next().await;
+        }
+    }
+
+    /// Goes through a map that others may change during the pauses. An entry that stays throughout is visited once.
+    pub async fn visit<K: Ord + Clone, V>(
+        &self,
+        map: &RefCell<BTreeMap<K, V>>,
+        keys: impl RangeBounds<K>,
+        mut visit: impl FnMut(&K, &V),
+    ) {
+        let mut start = keys.start_bound().cloned();
+        loop {
+            let visit_and_look = |(key, value): (&K, &V)| {
+                visit(key, value);
+                self.seems_over().then(|| key.clone())
+            };
+            let last = map.borrow().range((start.as_ref(), keys.end_bound())).find_map(visit_and_look);
+            let Some(last) = last else { return };
+            start = Bound::Excluded(last);
+            self.next().await;
+        }
+    }
+
     /// Waits for a turn in which the time slice is not over. Tasks that share one have it in rotation.
     pub async fn next(&self) {
         // Those that were already waiting take their places first.
@@ -72,7 +101,6 @@ impl TimeSlice {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::RefCell;
     use std::rc::Rc;
 
     use super::*;

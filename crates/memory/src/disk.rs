@@ -18,6 +18,9 @@ pub enum Area {
 /// A range of an area's bytes.
 pub type Extent = Range<u64>;
 
+/// D3: says how far the journal is synced. It is kept apart from both areas, and is zeros when new.
+pub type Mark = [u8; 32];
+
 /// Two areas, which hold zeros when new. Several calls may be in progress, but none overlaps
 /// a write.
 ///
@@ -28,6 +31,11 @@ pub trait Disk: 'static {
     const LONGEST_TAIL: u64;
 
     fn length(&self, area: Area) -> u64;
+
+    /// D7: a number that restarts keep, and that a copy of the areas does not have, if the disk can tell.
+    fn identity(&self) -> u32 {
+        0
+    }
 
     /// Fills the front of `buffer` with the extents, one after another.
     fn read(&self, area: Area, extents: &[Extent], buffer: Pages) -> impl Future<Output = io::Result<Pages>>;
@@ -54,6 +62,17 @@ pub trait Disk: 'static {
             self.sync(area).await
         }
     }
+
+    /// Writes to the journal, syncs it, and only then replaces the mark. That outlives the process at once, but a loss of
+    /// power may leave an earlier mark, or garbage.
+    fn commit(
+        &self,
+        extents: &[Extent],
+        buffer: &Arc<Pages>,
+        mark: Mark,
+    ) -> impl Future<Output = io::Result<()>>;
+
+    fn mark(&self) -> io::Result<Mark>;
 
     /// Writes each excerpt at its offset, and syncs. Keeps none after it returns.
     fn write_excerpts(

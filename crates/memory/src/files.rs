@@ -1,8 +1,9 @@
 //! The real disk: preallocated files, and the threads that wait for them.
 //!
-//! All are opened for direct I/O. So the page cache holds no second copy, the kernel never throttles the
+//! Both areas are opened for direct I/O. So the page cache holds no second copy, the kernel never throttles the
 //! node for dirty pages, and a commit changes no file-system metadata.
 
+mod mark;
 mod scatter;
 mod threads;
 
@@ -14,14 +15,15 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{FallocateFlags, IFlags, OFlags};
 use rustix::io::Errno;
 
+use self::mark::MarkFile;
 use self::scatter::Scatterer;
 use self::threads::Threads;
-use crate::{Area, Disk, Error, Excerpt, Extent, Pages, image_area_bytes, pieces};
+use crate::{Area, Disk, Error, Excerpt, Extent, Mark, Pages, image_area_bytes, pieces};
 
 const MIB: u64 = 1 << 20;
 /// A first start fills it with zeros, while `init` waits. A longer one saves bytes, but some disks are far slower with it.
@@ -40,6 +42,7 @@ const LOCK_PAUSE: Duration = Duration::from_millis(10);
 pub struct Files {
     journal: AreaFile,
     image: AreaFile,
+    mark: Arc<MarkFile>,
     commits: Threads,
     /// One, so that a sync which fails is heard of before any later one succeeds.
     image_writes: Threads,
@@ -51,20 +54,31 @@ pub struct Files {
 struct AreaFile {
     file: Arc<File>,
     length: Cell<u64>,
+    identity: u32,
 }
 
 impl AreaFile {
     fn open(path: &Path) -> Result<AreaFile, Error> {
         let file = open_direct(path, false).map_err(failed("open", path))?;
-        let length = file.metadata().map_err(failed("measure", path))?.len();
+        let metadata = file.metadata().map_err(failed("measure", path))?;
         // The node can serve without it, for as long as the disk has room.
         if let Err(error) = own_every_block(&file) {
             tracing::warn!(
                 "a full disk may stop this node, because space for {path:?} cannot be taken: {error}"
             );
         }
-        Ok(AreaFile { file: Arc::new(file), length: Cell::new(length) })
+        Ok(AreaFile {
+            file: Arc::new(file),
+            length: Cell::new(metadata.len()),
+            identity: identity_of(&metadata),
+        })
     }
+}
+
+/// No copy keeps a file's time of birth, and few get its inode. A device's number may change at any boot.
+fn identity_of(file: &fs::Metadata) -> u32 {
+    let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    (file.ino() as u32).reverse_bits() ^ born.as_secs() as u32 ^ born.subsec_nanos()
 }
 
 impl Files {
@@ -84,9 +98,14 @@ impl Files {
             .and_then(|()| File::open(directory.join(".."))?.sync_all())
             .map_err(failed("sync", directory))?;
         let start = |name, count| Threads::start(name, count).map_err(failed("start threads for", directory));
+        let (journal, image) = (AreaFile::open(&disk.join("journal"))?, AreaFile::open(&disk.join("image"))?);
+        let mark = disk.join("mark");
+        let mark = MarkFile::open(&mark).map_err(failed("open", &mark))?;
+        File::open(&disk).and_then(|names| names.sync_all()).map_err(failed("sync", &disk))?;
         Ok(Files {
-            journal: AreaFile::open(&disk.join("journal"))?,
-            image: AreaFile::open(&disk.join("image"))?,
+            journal,
+            image,
+            mark: Arc::new(mark),
             commits: start("commits", 1)?,
             image_writes: start("image", 1)?,
             reads: start("reads", READING_THREADS)?,
@@ -110,9 +129,22 @@ impl Files {
 
     /// For a job: the file, and each extent's offset in it with its place in the transfer's buffer.
     fn prepare(&self, area: Area, extents: &[Extent]) -> (Arc<File>, Vec<(u64, Range<usize>)>) {
-        let AreaFile { file, length } = self.area(area);
+        let AreaFile { file, length, .. } = self.area(area);
         assert!(extents.iter().all(|extent| extent.end <= length.get()), "a transfer stays within its area");
         (file.clone(), pieces(extents).collect())
+    }
+
+    fn synced_write(
+        &self,
+        area: Area,
+        extents: &[Extent],
+        buffer: &Arc<Pages>,
+    ) -> impl FnOnce(&mut Scatterer) -> io::Result<()> + use<> {
+        let ((file, pieces), buffer) = (self.prepare(area, extents), buffer.clone());
+        move |scatterer| {
+            write_in_bursts(scatterer, &file, &slices(pieces, &buffer))?;
+            file.sync_data()
+        }
     }
 }
 
@@ -121,6 +153,10 @@ impl Disk for Files {
 
     fn length(&self, area: Area) -> u64 {
         self.area(area).length.get()
+    }
+
+    fn identity(&self) -> u32 {
+        self.journal.identity
     }
 
     async fn read(&self, area: Area, extents: &[Extent], mut buffer: Pages) -> io::Result<Pages> {
@@ -142,14 +178,18 @@ impl Disk for Files {
         self.writer(area).run(move |_| file.sync_data()).await
     }
 
-    /// One job, so that a commit changes threads only twice.
     async fn write(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
-        let ((file, pieces), buffer) = (self.prepare(area, extents), buffer.clone());
-        let job = move |scatterer: &mut Scatterer| {
-            write_in_bursts(scatterer, &file, &slices(pieces, &buffer))?;
-            file.sync_data()
-        };
-        self.writer(area).run(job).await
+        self.writer(area).run(self.synced_write(area, extents, buffer)).await
+    }
+
+    /// One job, so that a commit changes threads only twice.
+    async fn commit(&self, extents: &[Extent], buffer: &Arc<Pages>, mark: Mark) -> io::Result<()> {
+        let (write, file) = (self.synced_write(Area::Journal, extents, buffer), self.mark.clone());
+        self.commits.run(move |scatterer| write(scatterer).and_then(|()| file.replace(&mark))).await
+    }
+
+    fn mark(&self) -> io::Result<Mark> {
+        self.mark.read()
     }
 
     async fn write_excerpts(&self, area: Area, excerpts: Vec<(u64, Excerpt)>) -> io::Result<()> {

@@ -23,7 +23,7 @@ mod storage;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use disk::{Area, BLOCK_BYTES, Disk, Extent, pieces};
+pub use disk::{Area, BLOCK_BYTES, Disk, Extent, Mark, pieces};
 pub use error::Error;
 pub use pages::{Excerpt, Pages};
 pub use process::{Config, run, start};

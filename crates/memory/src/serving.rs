@@ -10,6 +10,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::IpAddr;
+use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -34,11 +35,12 @@ const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 /// After a failed `accept`, which mostly means that the process is out of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const SUMMONS_INTERVAL: Duration = Duration::from_secs(1);
-const RECORDS_BYTES: usize = 128 << 10;
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Given the array's first 128 KiB after a [summons](SUMMONS), says whether the disk may be erased.
-pub type IsDispensable = fn(Vec<u8>, Secrets) -> LocalBoxFuture<'static, bool>;
+/// `None` for a part of the array that has yet to be loaded, or lies beyond it.
+type ReadArray = Rc<dyn Fn(Range<usize>) -> Option<Vec<u8>>>;
+/// Says, after a [summons](SUMMONS), whether the disk may be erased.
+pub type IsDispensable = fn(ReadArray, Secrets) -> LocalBoxFuture<'static, bool>;
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -168,22 +170,20 @@ impl Node {
     }
 
     /// C24: a summons proves nothing, since anyone with the secret can write one.
-    async fn dismissed(&self) -> Result<Infallible, Error> {
+    async fn dismissed(self: &Rc<Node>) -> Result<Infallible, Error> {
         let Some(is_dispensable) = self.options.is_dispensable else { return std::future::pending().await };
-        let start = |bytes: usize| {
-            let range = 0..bytes.min(self.options.size as usize);
-            self.storage.is_loaded(&range).then(|| self.storage.image().read(&range).to_vec())
-        };
+        let node = self.clone();
+        let read: ReadArray = Rc::new(move |range| {
+            let is_there = range.end as u64 <= node.options.size && node.storage.is_loaded(&range);
+            is_there.then(|| node.storage.image().read(&range).to_vec())
+        });
         let mut answered = None;
         loop {
             tenure_host::sleep(SUMMONS_INTERVAL).await;
-            let summons = start(2 * SUMMONS.len()).filter(|stamp| stamp.starts_with(&SUMMONS));
-            if summons.is_some()
-                && summons != answered
-                && let Some(records) = start(RECORDS_BYTES)
-            {
+            let summons = read(0..2 * SUMMONS.len()).filter(|stamp| stamp.starts_with(&SUMMONS));
+            if summons.is_some() && summons != answered {
                 answered = summons;
-                if is_dispensable(records, self.options.secrets.clone()).await {
+                if is_dispensable(read.clone(), self.options.secrets.clone()).await {
                     return Err(Error::Dismissed);
                 }
             }

@@ -114,16 +114,29 @@ fn overlap(one: &Range<usize>, other: &Range<usize>) -> bool {
 /// Gives reads a turn after each slice.
 struct LongWork {
     slice_bytes: usize,
-    done_bytes: usize,
+    left_bytes: usize,
+    keeps_up: bool,
 }
 
 impl LongWork {
+    /// M13: a node that is short of CPU, or has many connections, has long turns. At one slice a turn it would write less than
+    /// it is sent. So each slice of this work grows with the wait before it.
+    fn keeping_up(self) -> LongWork {
+        LongWork { keeps_up: true, ..self }
+    }
+
     async fn add(&mut self, bytes: usize) {
-        self.done_bytes += bytes;
-        if self.done_bytes >= self.slice_bytes {
-            self.done_bytes = 0;
-            tenure_host::next_turn().await;
+        self.left_bytes = self.left_bytes.saturating_sub(bytes);
+        if self.left_bytes == 0 {
+            self.next_slice().await;
         }
+    }
+
+    async fn next_slice(&mut self) {
+        let paused_at = tenure_host::now();
+        tenure_host::next_turn().await;
+        let earned_bytes = if self.keeps_up { share::bytes_earned_in(paused_at.elapsed()) } else { 0 };
+        self.left_bytes = self.slice_bytes.max(earned_bytes);
     }
 }
 
@@ -203,7 +216,7 @@ impl Storage {
     }
 
     fn long_work(&self) -> LongWork {
-        LongWork { slice_bytes: self.slice_bytes(), done_bytes: 0 }
+        LongWork { slice_bytes: self.slice_bytes(), left_bytes: self.slice_bytes(), keeps_up: false }
     }
 
     /// False only on a journal far smaller than any that `run` creates.

@@ -38,6 +38,21 @@ fn a_missing_file_is_an_error_and_an_unfinished_directory_is_not() {
 }
 
 #[test]
+fn a_journal_that_lacks_its_last_answered_write_is_refused_however_soon_the_node_was_killed() {
+    let mut node = TestNode::start(SIZE);
+    let (address, journal) = (node.address().to_owned(), node.dir().join("disk/journal"));
+    let before = fs::read(&journal).unwrap();
+    block_on(async move {
+        let link = Link::connect(&address, &Secrets::none(), Rc::default()).await.unwrap();
+        link.write(0, 9, vec![1; 9].into()).await.unwrap();
+    })
+    .unwrap();
+    node.stop();
+    fs::write(&journal, before).unwrap();
+    assert!(matches!(node.try_restart(), Err(Error::Damaged(_))));
+}
+
+#[test]
 fn a_start_takes_the_space_that_a_sparse_copy_of_its_files_lacks() {
     let mut node = TestNode::start(SIZE);
     node.stop();

@@ -1,11 +1,12 @@
 //! The safety rules as small state machines, whose every reachable state is checked.
 //!
 //! [`seats`] covers takeover, restarts and confirmed reads; [`freeing`] covers the reuse of a segment;
-//! [`moves`] covers moving a seat; [`appends`] covers batches in flight.
+//! [`moves`] covers moving a seat; [`appends`] covers batches in flight; [`erasing`] covers a disk that was given up.
 //! Each takes an optional flaw, which breaks one rule, so that tests can show that the rule is needed and
 //! that the properties notice. The models share no code with the product: the simulator tests that.
 
 pub mod appends;
+pub mod erasing;
 pub mod freeing;
 pub mod moves;
 pub mod seats;

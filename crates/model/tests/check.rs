@@ -5,6 +5,7 @@ use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model};
 use tenure_model::appends::{self, Appends};
+use tenure_model::erasing::{self, Erasing};
 use tenure_model::freeing::{self, Freeing, INTACT};
 use tenure_model::moves::{self, Moves};
 use tenure_model::seats::{self, DURABLE, FRESH, Seats, Suspension};
@@ -162,4 +163,14 @@ fn overlapping_appends_are_safe_and_need_each_rule() {
     assert_breaks(model(Some(appends::Flaw::UncountedFollowers)), appends::COPIED);
     assert_breaks(model(Some(appends::Flaw::DoubtlessFollowers)), appends::LEFT_OUT);
     assert_breaks(model(Some(appends::Flaw::BelievedAfterCut)), appends::KEPT);
+}
+
+#[test]
+fn a_disk_is_erased_safely_and_only_by_all_its_rules() {
+    use erasing::Flaw::*;
+    assert_holds(Erasing { flaw: None });
+    assert_breaks(Erasing { flaw: Some(IdleRunStaysOpen) }, erasing::WARNED);
+    for flaw in [ErasesUncompared, ErasesUnchecked] {
+        assert_breaks(Erasing { flaw: Some(flaw) }, erasing::SOMEWHERE);
+    }
 }

@@ -108,6 +108,12 @@ pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Malformed> {
     postcard::from_bytes(body).map_err(|_| Malformed)
 }
 
+/// S83: a bulletin is followed by the pool's generation, which earlier releases neither send nor read.
+pub fn decode_with_generation(body: &[u8]) -> Result<(Bulletin, u32), Malformed> {
+    let (bulletin, rest) = postcard::take_from_bytes(body).map_err(|_| Malformed)?;
+    Ok((bulletin, if rest.is_empty() { 0 } else { decode(rest)? }))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -4,8 +4,11 @@
 //! is lost need not be run behind the write.
 //!
 //! ```text
-//! reply     the write's reply | each read's reply | each one's length u32        (or only the write's error)
+//! reply     the write's reply | each read's reply | each one's length u32        (or only the store's error)
 //! ```
+//!
+//! S81: a front of version 4 gets a **loose** reply. That has no trailer after any error, and is never [`Escorted::TOO_LONG`]:
+//! such a read's reply is empty. Later fronts read both forms on any channel, since a receipt outlives its owner.
 
 use bytes::{BufMut, Bytes, BytesMut};
 use tenure_commands::Call;
@@ -23,6 +26,12 @@ impl Escorted {
     pub const MOST_KEYS: usize = 1024;
     /// Of their requests, and of their replies.
     pub const MOST_BYTES: usize = 32 << 10;
+    /// The reply if theirs are longer, or slow to make. The write has not run, nor will the rest of its generation.
+    pub const TOO_LONG: &[u8] = b"-TRYAGAIN the write's reads are too long\r\n";
+
+    /// What a receipt has for that. An owner of version 4 repeats it and runs the rest, so the write must not be sent again.
+    pub const TOO_LONG_RECEIPT: &[u8] =
+        b"-ERR the write was put off behind long reads, and its owner changed; it was not applied\r\n";
 
     /// The write's keys come first.
     pub(crate) fn key_count(&self) -> usize {
@@ -42,12 +51,6 @@ impl Escorted {
         self.read_with(key).map_or_else(|| self.write.needs_value(key), |(read, key)| read.needs_value(key))
     }
 
-    /// `reply`, as if each read's had been too long.
-    pub fn abridge(&self, mut reply: Bytes) -> Option<Vec<u8>> {
-        (!reply.starts_with(b"-")).then(|| Trailer::split_off(&mut reply, self.reads.len()))??;
-        Some([&reply[..], &vec![0; self.reads.len() * size_of::<u32>()]].concat())
-    }
-
     fn read_with(&self, key: usize) -> Option<(&Call, usize)> {
         let mut key = key.checked_sub(self.write.key_count())?;
         for read in &self.reads {
@@ -60,7 +63,7 @@ impl Escorted {
     }
 }
 
-/// The reads' replies. One that was too long or too slow is empty.
+/// The reads' replies.
 #[derive(Default)]
 pub struct Trailer {
     pub replies: BytesMut,
@@ -77,10 +80,11 @@ impl Trailer {
         self.replies.len() > Escorted::MOST_BYTES
     }
 
-    pub fn end_reply(&mut self, is_whole: bool) {
-        if !is_whole || self.is_too_long() {
-            self.replies.truncate(self.ended_bytes);
-        }
+    pub fn drop_reply(&mut self) {
+        self.replies.truncate(self.ended_bytes);
+    }
+
+    pub fn end_reply(&mut self) {
         self.lengths.push((self.replies.len() - self.ended_bytes) as u32);
         self.ended_bytes = self.replies.len();
     }
@@ -90,8 +94,12 @@ impl Trailer {
         self.replies
     }
 
-    /// Takes the replies of so many reads off the end of `reply`.
+    /// Takes the replies of so many reads off the end of `reply`, unless it is only the store's error.
     pub fn split_off(reply: &mut Bytes, reads: usize) -> Option<Vec<Bytes>> {
+        // A trailer ends with the high byte of a short length.
+        if reply.ends_with(b"\n") {
+            return None;
+        }
         let mut take = |bytes: usize| Some(reply.split_off(reply.len().checked_sub(bytes)?));
         let lengths = take(reads * size_of::<u32>())?;
         let lengths = lengths.as_chunks().0.iter().rev().map(|&length| u32::from_le_bytes(length) as usize);
@@ -103,22 +111,14 @@ impl Trailer {
 
 #[cfg(test)]
 mod tests {
-    use tenure_resp::Request;
-
     use super::*;
 
     #[test]
-    fn an_abridged_reply_has_the_writes_own_and_an_empty_one_for_each_read() {
-        let call = |name| Call::new(Request::from_arguments(&[name, "key"])).unwrap();
-        let escorted = Escorted { write: Work::Call(call("INCR")), reads: vec![call("GET")] };
-        let mut trailer = Trailer { replies: "$1\r\n7\r\n".into(), ..Trailer::default() };
-        trailer.end_reply(true);
-        let whole = Bytes::from([&b":8\r\n"[..], &trailer.into_bytes()].concat());
-        for (mut reply, read) in
-            [(escorted.abridge(whole.clone()).unwrap().into(), ""), (whole, "$1\r\n7\r\n")]
-        {
-            assert_eq!(Trailer::split_off(&mut reply, 1).unwrap(), [read]);
-            assert_eq!(reply, ":8\r\n");
-        }
+    fn a_commands_error_has_a_trailer_and_the_stores_has_none() {
+        let mut trailer = Trailer { replies: ":7\r\n".into(), ..Trailer::default() };
+        trailer.end_reply();
+        let mut reply = Bytes::from([&b"-ERR\r\n"[..], &trailer.into_bytes()].concat());
+        assert_eq!(Trailer::split_off(&mut reply, 1).unwrap(), [":7\r\n"]);
+        assert_eq!((Trailer::split_off(&mut reply, 1), reply), (None, "-ERR\r\n".into()));
     }
 }

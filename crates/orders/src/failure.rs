@@ -16,6 +16,8 @@ pub enum Failure {
     Replaced,
     #[error("it said: {0}")]
     Refused(String),
+    #[error("it is not a Tenure compute node")]
+    Foreign,
     #[error("it has a different cluster secret")]
     WrongSecret,
     #[error("another node has its address")]

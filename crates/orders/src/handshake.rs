@@ -42,12 +42,17 @@ impl Callee {
 }
 
 pub async fn dial(address: &str, secrets: &Secrets, callee: Callee) -> Result<Stream, Failure> {
-    let stream = Stream::connect(address)?;
-    timeout(PATIENCE, introduce(&stream, secrets, callee)).await.ok_or(Failure::Silent)??;
-    Ok(stream)
+    Ok(negotiate(address, secrets, callee).await?.0)
 }
 
-async fn introduce(stream: &Stream, secrets: &Secrets, callee: Callee) -> Result<(), Failure> {
+/// As [`dial`], with the version to speak.
+pub async fn negotiate(address: &str, secrets: &Secrets, callee: Callee) -> Result<(Stream, u16), Failure> {
+    let stream = Stream::connect(address)?;
+    let version = timeout(PATIENCE, introduce(&stream, secrets, callee)).await.ok_or(Failure::Silent)??;
+    Ok((stream, version))
+}
+
+async fn introduce(stream: &Stream, secrets: &Secrets, callee: Callee) -> Result<u16, Failure> {
     let (mine, [dialler, listener], mut hello) = (random(), callee.purposes(), BytesMut::new());
     let body = [mine, callee.pool, callee.node.0].map(u128::to_le_bytes);
     write_request(&mut hello, &[HELLO, SPOKEN.encode().to_string().as_bytes(), body.as_flattened()]);
@@ -58,28 +63,27 @@ async fn introduce(stream: &Stream, secrets: &Secrets, callee: Callee) -> Result
     if !secrets.accepts(&listener, challenges, &acceptance.split_to(size_of::<Proof>())) {
         return Err(Failure::WrongSecret);
     }
-    SPOKEN.agree(Versions::decode(acceptance.get_u32_le())).map(drop).ok_or(Failure::WrongVersion)
+    SPOKEN.agree(Versions::decode(acceptance.get_u32_le())).ok_or(Failure::WrongVersion)
 }
 
 pub fn is_hello(request: &Request) -> bool {
     request.argument_count() == 3 && request.argument(0) == HELLO
 }
 
-/// Whether the caller that sent `hello` is a node of this cluster, and wants this one. If not, it has been told.
+/// The version to speak, if the caller that sent `hello` is a node of this cluster and wants this one. If not, it has been told.
 pub async fn authenticate(
     stream: &Stream,
     secrets: &Secrets,
     delay: LoginDelay<'_>,
     me: Callee,
     hello: &Request,
-) -> bool {
+) -> Option<u16> {
     let handshake = challenge(stream, secrets, delay, me, hello);
-    let failure = match timeout(PATIENCE, handshake).await {
-        Some(Err(failure)) => failure,
-        outcome => return outcome.is_some(),
-    };
-    refuse(stream, failure).await;
-    false
+    match timeout(PATIENCE, handshake).await? {
+        Ok(version) => return Some(version),
+        Err(failure) => refuse(stream, failure).await,
+    }
+    None
 }
 
 /// Tells a caller why it is not served.
@@ -92,9 +96,9 @@ pub async fn refuse(stream: &Stream, failure: Failure) {
     timeout(PATIENCE, stream.write_all(refusal.as_bytes())).await;
 }
 
-pub(crate) fn check_versions(hello: &Request) -> Result<(), Failure> {
+pub(crate) fn check_versions(hello: &Request) -> Result<u16, Failure> {
     let word = parse_integer(hello.argument(1)).and_then(|word| word.try_into().ok());
-    word.and_then(|word| SPOKEN.agree(Versions::decode(word))).map(drop).ok_or(Failure::WrongVersion)
+    word.and_then(|word| SPOKEN.agree(Versions::decode(word))).ok_or(Failure::WrongVersion)
 }
 
 async fn challenge(
@@ -103,8 +107,8 @@ async fn challenge(
     delay: LoginDelay<'_>,
     me: Callee,
     hello: &Request,
-) -> Result<(), Failure> {
-    check_versions(hello)?;
+) -> Result<u16, Failure> {
+    let version = check_versions(hello)?;
     let mut body = hello.argument(2);
     let mut next = || body.try_get_u128_le().map_err(Malformed::from);
     let (challenges, [dialler, listener]) = ([next()?, random()], me.purposes());
@@ -120,7 +124,8 @@ async fn challenge(
         return Err(Failure::WrongSecret);
     }
     let proof = secrets.prove(&listener, challenges);
-    Ok(stream.write_all(&[&b"+"[..], &proof, &SPOKEN.encode().to_le_bytes()].concat()).await?)
+    stream.write_all(&[&b"+"[..], &proof, &SPOKEN.encode().to_le_bytes()].concat()).await?;
+    Ok(version)
 }
 
 /// Reads `+` and `length` bytes more, or an error.
@@ -132,6 +137,8 @@ pub(crate) async fn read_acceptance(stream: &Stream, length: usize) -> Result<By
             return Ok(input.split_off(1));
         } else if input[0] != b'+' && input[1..].starts_with(WRONG_NODE.as_bytes()) {
             return Err(Failure::WrongNode);
+        } else if !b"+-".contains(&input[0]) || input.starts_with(b"-ERR unknown command") {
+            return Err(Failure::Foreign);
         } else if input[0] != b'+' {
             return Err(Failure::Refused(input[1..].trim_ascii().escape_ascii().to_string()));
         }

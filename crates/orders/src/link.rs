@@ -1,5 +1,6 @@
 //! Moving messages over a channel's connection, at either end, without holding up the turn.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
@@ -26,6 +27,8 @@ const FIRST_READ_BYTES: usize = 4 << 10;
 /// As much as clients' requests bring in a turn. A store's batches are only as full as its turns are long.
 const READ_BYTES_PER_TURN: usize = 512 << 10;
 const WRITTEN_BYTES_PER_TURN: usize = 2 << 20;
+/// For that many, if the other end runs and only its link is slow.
+const SLOWEST_WRITE: Duration = Duration::from_secs(32);
 
 /// What a reply takes of the window.
 #[inline]
@@ -35,14 +38,14 @@ pub fn long_bytes(reply_bytes: usize) -> usize {
 
 pub struct Writer<'a> {
     stream: &'a Stream,
-    /// For each piece.
-    patience: Option<Duration>,
+    /// Whether the other end has shown lately that it runs. With none, it is never given up.
+    is_heard: Option<&'a dyn Fn() -> bool>,
     pub output: BytesMut,
 }
 
-impl Writer<'_> {
-    pub fn new(stream: &Stream, patience: Option<Duration>) -> Writer<'_> {
-        Writer { stream, patience, output: BytesMut::new() }
+impl<'a> Writer<'a> {
+    pub fn new(stream: &'a Stream, is_heard: Option<&'a dyn Fn() -> bool>) -> Writer<'a> {
+        Writer { stream, is_heard, output: BytesMut::new() }
     }
 
     #[inline]
@@ -57,11 +60,9 @@ impl Writer<'_> {
                 if number > 0 {
                     next_turn().await;
                 }
-                match self.patience {
+                match self.is_heard {
                     None => self.stream.write_all(piece).await?,
-                    Some(patience) => {
-                        timeout(patience, self.stream.write_all(piece)).await.ok_or(Failure::NotReading)??
-                    }
+                    Some(is_heard) => write_while_heard(self.stream, piece, is_heard).await?,
                 }
             }
         }
@@ -70,6 +71,23 @@ impl Writer<'_> {
             self.output = BytesMut::new();
         }
         Ok(())
+    }
+}
+
+async fn write_while_heard(
+    stream: &Stream,
+    piece: &[u8],
+    is_heard: &dyn Fn() -> bool,
+) -> Result<(), Failure> {
+    let (mut writing, mut waited) = (pin!(stream.write_all(piece)), Duration::ZERO);
+    loop {
+        if let Some(outcome) = timeout(SILENCE_PATIENCE, &mut writing).await {
+            return Ok(outcome?);
+        }
+        waited += SILENCE_PATIENCE;
+        if waited >= SLOWEST_WRITE || !is_heard() {
+            return Err(Failure::NotReading);
+        }
     }
 }
 
@@ -134,7 +152,8 @@ impl<F: Fn()> Reader<'_, F> {
         wire::take_body(&mut self.input)
     }
 
-    async fn read(&mut self) -> Result<(), Failure> {
+    /// Waits for any more bytes.
+    pub async fn read(&mut self) -> Result<(), Failure> {
         if self.read_in.0 == turn() && self.read_in.1 >= READ_BYTES_PER_TURN {
             next_turn().await;
         }

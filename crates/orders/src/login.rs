@@ -33,6 +33,16 @@ pub enum Purpose {
 }
 
 pub async fn dial(address: &str, login: &Login, callee: Callee, purpose: Purpose) -> Result<Stream, Failure> {
+    Ok(negotiate(address, login, callee, purpose).await?.0)
+}
+
+/// As [`dial`], with the version to speak.
+pub async fn negotiate(
+    address: &str,
+    login: &Login,
+    callee: Callee,
+    purpose: Purpose,
+) -> Result<(Stream, u16), Failure> {
     let stream = Stream::connect(address)?;
     let say = async |words: &[&[u8]], reply_bytes| {
         let mut request = BytesMut::new();
@@ -49,15 +59,15 @@ pub async fn dial(address: &str, login: &Login, callee: Callee, purpose: Purpose
             say(&[HELLO, SPOKEN.encode().to_string().as_bytes(), &body], size_of::<u32>()).await?;
         SPOKEN.agree(Versions::decode(theirs.get_u32_le())).ok_or(Failure::WrongVersion)
     };
-    timeout(PATIENCE, introduce).await.ok_or(Failure::Silent)??;
-    Ok(stream)
+    let version = timeout(PATIENCE, introduce).await.ok_or(Failure::Silent)??;
+    Ok((stream, version))
 }
 
 /// What a gateway asks for.
 pub struct Hello {
     pub purpose: Purpose,
     callee: Callee,
-    versions: Result<(), Failure>,
+    version: Result<u16, Failure>,
 }
 
 impl Hello {
@@ -67,12 +77,12 @@ impl Hello {
         let callee =
             Callee { pool: body.try_get_u128_le().ok()?, node: NodeId(body.try_get_u128_le().ok()?) };
         let purpose = [Purpose::Orders, Purpose::Bulletins].into_iter().find(|&it| body == [it as u8])?;
-        Some(Hello { purpose, callee, versions: check_versions(hello) })
+        Some(Hello { purpose, callee, version: check_versions(hello) })
     }
 
-    /// Tells the gateway that it is served, unless it wants another node or version.
-    pub async fn accept(self, stream: &Stream, me: Callee) -> Result<(), Failure> {
-        self.versions?;
+    /// Tells the gateway that it is served, unless it wants another node or version. Returns the version to speak.
+    pub async fn accept(self, stream: &Stream, me: Callee) -> Result<u16, Failure> {
+        let version = self.version?;
         let is_meant = match self.purpose {
             Purpose::Orders => self.callee == me,
             Purpose::Bulletins => [0, me.pool].contains(&self.callee.pool),
@@ -81,6 +91,7 @@ impl Hello {
             return Err(Failure::WrongNode);
         }
         let acceptance = [&b"+"[..], &SPOKEN.encode().to_le_bytes()].concat();
-        Ok(timeout(PATIENCE, stream.write_all(&acceptance)).await.ok_or(Failure::NotReading)??)
+        timeout(PATIENCE, stream.write_all(&acceptance)).await.ok_or(Failure::NotReading)??;
+        Ok(version)
     }
 }

@@ -5,6 +5,9 @@
 //!
 //! S35: a feed misses nothing between its opening and its end. An owner keeps the messages of its first seconds with a
 //! partition, and a feed that a handover ended goes on from those. In any other case the front is told of a gap.
+//!
+//! S93: such a feed gets messages that were published before it was opened again, so their counts must include it. A giver
+//! therefore sends the receiver a [`Bequest`] for each feed, and no count is given before the last has come.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tenure_commands::{Events, Message};
@@ -96,6 +99,18 @@ pub enum Listening {
     },
     /// Replies with the whole node's hits, misses and expired keys, and then its live bytes, its share of the pool and its keys.
     Totals,
+    Bequest(Bequest),
+}
+
+/// The subscriptions of a feed that a handover has ended.
+#[derive(Clone, Default)]
+pub struct Bequest {
+    /// The giver's.
+    pub epoch: u32,
+    pub front: u128,
+    pub feed: u64,
+    /// Empty if it only says that all others have been sent.
+    pub topics: Vec<(Topic, u32)>,
 }
 
 pub struct News {
@@ -179,6 +194,8 @@ impl Listening {
             Listening::Open { feed, topics, .. } => (0, feed, &topics[..]),
             Listening::Tune { feed, topics, .. } => (1, feed, &topics[..]),
             Listening::Close { feed } => (2, feed, &[][..]),
+            // An owner that knows no bequests reads no further, and closes a feed that it never had.
+            Listening::Bequest(Bequest { feed, topics, .. }) => (2, feed, &topics[..]),
             Listening::Totals => return output.put_u8(4),
             Listening::Count { kind, name } => {
                 output.put_slice(&[3, *kind as u8, name.is_some().into()]);
@@ -187,6 +204,10 @@ impl Listening {
         };
         output.put_u8(form);
         output.put_u64_le(*feed);
+        if let Listening::Bequest(bequest) = self {
+            output.put_u32_le(bequest.epoch);
+            output.put_u128_le(bequest.front);
+        }
         if let Listening::Open { after, .. } = self {
             output.put_u8(after.is_some().into());
             output.put_u32_le(after.unwrap_or_default());
@@ -214,6 +235,12 @@ impl Listening {
                 events: WantedEvents::take(&mut input)?,
                 topics: take_topics(input)?,
             },
+            2 if input.len() > size_of::<u64>() => Listening::Bequest(Bequest {
+                feed: input.try_get_u64_le()?,
+                epoch: input.try_get_u32_le()?,
+                front: input.try_get_u128_le()?,
+                topics: take_topics(input)?,
+            }),
             2 => Listening::Close { feed: input.try_get_u64_le()? },
             3 => Listening::Count {
                 kind: Kind::take(&mut input)?,

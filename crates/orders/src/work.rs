@@ -202,6 +202,20 @@ impl Work {
         }
     }
 
+    /// Whether it may write or publish, so that a second run would show. Any script may: a read-only one can publish, and a
+    /// function that could not be looked up may be one that writes.
+    #[inline(always)]
+    pub fn may_have_effect(&self) -> bool {
+        self.access() != Access::Read || self.has_script() || self.slot_of_message().is_some()
+    }
+
+    /// Of a transaction's first.
+    #[inline]
+    pub fn slot_of_message(&self) -> Option<u16> {
+        let Work::Transaction(transaction) = self else { return None };
+        transaction.messages.first().map(|(_, message)| tenure_resp::key_slot(&message.channel))
+    }
+
     pub fn is_watched_transaction(&self) -> bool {
         matches!(self, Work::Transaction(transaction) if !transaction.watched.is_empty())
     }

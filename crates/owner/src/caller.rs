@@ -13,7 +13,7 @@ use tenure_orders::{Answer, Get, Made, Order, PartitionId, Strip};
 
 use crate::fence::Rank;
 use crate::overtaking::Credit;
-use crate::replies::ReplyCharge;
+use crate::replies::{CallersReplies, ReplyCharge};
 use crate::window::{Unsent, Window};
 
 const BACKLOG_BYTES: usize = 4 << 20;
@@ -86,13 +86,15 @@ pub struct Asker {
     pub charge: Charge,
 }
 
-#[derive(Default)]
 pub struct Caller {
+    /// Of the protocol.
+    pub version: u16,
     /// Known from its first message, as is the sender of its writes.
     pub rank: OnceCell<Rank>,
     pub sender: Cell<u64>,
     pub shut_out: ShutOut,
     pub credit: Credit,
+    pub replies: CallersReplies,
     pub window: RefCell<Window>,
     outgoing: RefCell<Vec<ToFront>>,
     /// A batch is to be sent even if it has nothing but the owner's state.
@@ -109,8 +111,23 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub fn new(all_outgoing_bytes: Rc<Cell<usize>>) -> Caller {
-        Caller { all_outgoing_bytes, ..Caller::default() }
+    pub fn new(version: u16, replies: CallersReplies, all_outgoing_bytes: Rc<Cell<usize>>) -> Caller {
+        Caller {
+            version,
+            rank: OnceCell::new(),
+            sender: Cell::new(0),
+            shut_out: ShutOut::default(),
+            credit: Credit::default(),
+            replies,
+            window: RefCell::default(),
+            outgoing: RefCell::default(),
+            is_state_due: Cell::new(false),
+            outgoing_bytes: Cell::new(0),
+            all_outgoing_bytes,
+            unwritten: RefCell::default(),
+            activity: Signal::default(),
+            is_closed: Cell::new(false),
+        }
     }
 
     /// If so, no more of its orders are read.
@@ -148,6 +165,13 @@ impl Caller {
     }
 
     #[inline]
+    /// S57, for an order that was not taken.
+    pub fn reject(&self, id: u32) {
+        let answer =
+            Answer::Reply("-ERR the key's owner cannot run this request; nothing was changed\r\n".into());
+        self.send_answer(Unsent { id, session: Order::RELAYED, answer, charge: None });
+    }
+
     fn send_answer(&self, Unsent { id, answer, charge, .. }: Unsent) {
         let bytes = if let Answer::Reply(reply) | Answer::Refused(reply) = &answer { reply.len() } else { 0 };
         self.count_answer(id, bytes, charge);

@@ -4,6 +4,7 @@ use bytes::BytesMut;
 use tenure_commands::{
     Access, Call, Keyspace, Messenger, Sequence, Stopped, answer_time, has_expired_fields,
 };
+use tenure_host::hooks;
 use tenure_orders::news::postscript;
 use tenure_orders::{Escorted, Question, Step, Trailer, Transaction, Work};
 use tenure_resp::{Reply, Request};
@@ -41,16 +42,17 @@ struct Escort {
     write: Option<Box<Progress>>,
 }
 
-/// Returns how far it came, if it had to stop. To go on, call it with that and the same reply.
+/// Returns how far it came, if it had to stop. To go on, call it with that and the same reply. `is_loose`: see S81.
 #[inline]
 pub fn execute(
     work: &Work,
+    is_loose: bool,
     keys: &mut StoreKeys,
     reply: &mut Reply<'_>,
     progress: Option<Box<Progress>>,
 ) -> Option<Box<Progress>> {
     match work {
-        Work::Escorted(escorted) => return execute_escorted(escorted, keys, reply, progress),
+        Work::Escorted(escorted) => return execute_escorted(escorted, is_loose, keys, reply, progress),
         // Only a sequence makes events.
         Work::Call(call) if call.is_light() && keys.boards.events().are_none() => call.execute(keys, reply),
         Work::Call(call) => {
@@ -93,6 +95,7 @@ pub fn execute(
 #[inline(never)]
 fn execute_escorted(
     escorted: &Escorted,
+    is_loose: bool,
     keys: &mut StoreKeys,
     reply: &mut Reply<'_>,
     progress: Option<Box<Progress>>,
@@ -104,19 +107,28 @@ fn execute_escorted(
         let replies = &mut Reply::new(&mut escort.trailer.replies, reply.protocol());
         let is_whole = escort.read.run(read, keys, first_key, replies).is_ok();
         escort.slices_of_read += 1;
-        if is_whole || escort.slices_of_read == ESCORT_SLICES || escort.trailer.is_too_long() {
-            escort.trailer.end_reply(is_whole);
+        let is_too_long = escort.trailer.is_too_long()
+            || !is_whole && escort.slices_of_read == ESCORT_SLICES
+            || hooks::provoke("owner: find a write's reads too long");
+        if is_too_long && !is_loose {
+            reply.raw(Escorted::TOO_LONG);
+            return None;
+        } else if is_too_long {
+            escort.trailer.drop_reply();
+        }
+        if is_whole || is_too_long {
+            escort.trailer.end_reply();
             (escort.read, escort.slices_of_read) = Default::default();
         }
         if !is_whole {
             return stop(escort);
         }
     }
-    escort.write = execute(&escorted.write, keys, reply, escort.write.take());
+    escort.write = execute(&escorted.write, is_loose, keys, reply, escort.write.take());
     if escort.write.is_some() {
         return stop(escort);
     }
-    if !reply.is_error() {
+    if !(is_loose && reply.is_error()) {
         reply.raw(&escort.trailer.into_bytes());
     }
     None
@@ -154,7 +166,7 @@ fn run_transaction(
         let is_over_limit = *step_start > TRANSACTION_REPLY_BYTES;
         match step {
             Step::Answered(encoded) => reply.raw(encoded),
-            Step::Time => answer_time(keys.now_ms(), reply),
+            Step::Time => answer_time(keys.next_us(), reply),
             Step::Call(call) => {
                 if !is_over_limit || call.access() != Access::Read {
                     sequence.run(call, keys, *first_key, reply)?;

@@ -8,9 +8,9 @@ use tenure_commands::STRING;
 use tenure_host::{Recycled, hooks, prefetch};
 use tenure_orders::{Answer, Get, Ordered, Strip};
 use tenure_resp::Reply;
-use tenure_store::{Access, Entry, Keys, Operation, Outcome, Receipt, Sending};
+use tenure_store::{Access, Entry, Keys, Operation, Outcome, Receipt, Sending, Share};
 
-use crate::caller::{Asker, CallersGet, Remote, ShutOut};
+use crate::caller::{Asker, Caller, CallersGet, Remote};
 use crate::job::{OrderJob, Source};
 use crate::owner::{Neighbour, Owner};
 
@@ -52,17 +52,18 @@ impl<N: Neighbour> Owner<N> {
     #[inline(always)]
     fn answer_callers_get(&self, mut get: CallersGet) {
         let reply = get.reply.take().expect("one that has no reply is spelt out");
+        let charge = get.reader.caller.replies.charge_for(reply.len());
         if get.reader.caller.takes_replies() {
-            let charge = self.replies.charge_for_one(reply.len());
             get.reader.caller.send_reply(get.reader.id, reply, charge);
         } else {
-            self.replies.release_one(reply.len());
+            drop(charge);
             self.answer(spell_out_callers(get), Answer::Reply(Bytes::copy_from_slice(&reply)));
         }
     }
 
     #[inline(always)]
-    fn echo<R>(&self, get: &Get<R>, shut_out: &ShutOut, entry: Option<Entry<'_>>) -> Option<Strip> {
+    fn echo<R>(&self, get: &Get<R>, caller: Option<&Caller>, entry: Option<Entry<'_>>) -> Option<Strip> {
+        let shut_out = caller.map_or(&self.shut_out, |caller| &caller.shut_out);
         if get.reply.is_some() || shut_out.has(get.partition, get.generation) {
             return None;
         }
@@ -74,7 +75,7 @@ impl<N: Neighbour> Owner<N> {
             Some(_) => return None,
         };
         self.count_lookup(entry.is_some());
-        self.replies.count(reply.len());
+        self.count_reply(caller, reply.len());
         Some(reply)
     }
 }
@@ -131,8 +132,8 @@ impl<N: Neighbour> Operation for Job<N> {
         self.whole().map_or(Access::Read, OrderJob::access)
     }
 
-    fn is_always_needed(kind: u8) -> bool {
-        OrderJob::<N>::is_always_needed(kind)
+    fn tidy(entry: Entry<'_>, keys: &Keys<'_>) -> Option<tenure_commands::Update> {
+        OrderJob::<N>::tidy(entry, keys)
     }
 
     fn needs_value(&self, key: usize) -> bool {
@@ -179,12 +180,11 @@ impl<N: Neighbour> Operation for Job<N> {
     fn echo(&mut self, entry: Option<Entry<'_>>) -> bool {
         let (reply, place) = match self {
             Job::Brief(owner, get) => {
-                (owner.upgrade().and_then(|it| it.echo(get, &it.shut_out, entry)), &mut get.reply)
+                (owner.upgrade().and_then(|it| it.echo(get, None, entry)), &mut get.reply)
             }
-            Job::Callers(owner, get) => (
-                owner.upgrade().and_then(|it| it.echo(get, &get.reader.caller.shut_out, entry)),
-                &mut get.reply,
-            ),
+            Job::Callers(owner, get) => {
+                (owner.upgrade().and_then(|it| it.echo(get, Some(&get.reader.caller), entry)), &mut get.reply)
+            }
             Job::Whole(job) => return job.echo(entry),
             Job::Void => return false,
         };
@@ -198,6 +198,14 @@ impl<N: Neighbour> Operation for Job<N> {
         if let Job::Whole(job) = self { job.execute(keys) } else { keys.undo() }
     }
 
+    #[inline(always)]
+    fn share(&self) -> Option<&Rc<Share>> {
+        match self {
+            Job::Callers(_, get) => Some(&get.reader.caller.replies.share),
+            _ => self.whole()?.share(),
+        }
+    }
+
     fn reply_bytes(&self) -> usize {
         match self {
             Job::Brief(_, get) => get.reply.as_deref().map_or(0, <[u8]>::len),
@@ -208,14 +216,14 @@ impl<N: Neighbour> Operation for Job<N> {
 
     #[inline(always)]
     fn forget_reply(&mut self) {
-        let (owner, reply) = match self {
-            Job::Brief(owner, get) => (owner, get.reply.take()),
-            Job::Callers(owner, get) => (owner, get.reply.take()),
+        let (owner, reply, caller) = match self {
+            Job::Brief(owner, get) => (owner, get.reply.take(), None),
+            Job::Callers(owner, get) => (owner, get.reply.take(), Some(&*get.reader.caller)),
             Job::Whole(job) => return job.forget_reply(),
             Job::Void => return,
         };
         if let Some(reply) = reply {
-            owner.upgrade().inspect(|owner| owner.replies.release_one(reply.len()));
+            owner.upgrade().inspect(|owner| owner.release_reply(caller, reply.len()));
         }
     }
 
@@ -228,8 +236,8 @@ impl<N: Neighbour> Operation for Job<N> {
         self.whole()?.reply()
     }
 
-    fn abridged_reply(&self) -> Option<Vec<u8>> {
-        self.whole()?.abridged_reply()
+    fn reply_if_refused(&self) -> Option<&'static [u8]> {
+        self.whole()?.reply_if_refused()
     }
 
     fn replay(&mut self, receipt: Receipt) {

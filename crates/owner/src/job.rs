@@ -5,16 +5,17 @@ use std::rc::{Rc, Weak};
 
 use bytes::{Bytes, BytesMut};
 use tenure_commands::{Access, STRING};
-use tenure_host::{prefetch, spawn};
-use tenure_orders::{Answer, Answered, Listing, Made, Order, Ordered, Work};
+use tenure_host::{hooks, prefetch, spawn};
+use tenure_orders::{Answer, Answered, Escorted, Listing, Made, Order, Ordered, Work};
 use tenure_resp::{Reply, key_slot};
-use tenure_store::{BUDGET_BYTES, Entry, Keys, Operation, Outcome, Receipt, Refusal, Sending};
+use tenure_store::{BUDGET_BYTES, Entry, Keys, Operation, Outcome, Receipt, Refusal, Sending, Share};
 
-use crate::caller::{Remote, ShutOut};
+use crate::caller::{Caller, Remote, ShutOut};
 use crate::execution::{Progress, execute};
 use crate::get::Job;
 use crate::keyspace::StoreKeys;
 use crate::owner::{Neighbour, Owner};
+use crate::posting::published_by;
 
 const LONG_REPLY_BYTES: usize = 8 << 20;
 const FORGOTTEN: Bytes =
@@ -33,6 +34,23 @@ impl<N: Neighbour> Source<N> {
             Source::Neighbour(ordered) => ordered.order(),
             Source::Caller(remote) => &remote.order,
         }
+    }
+
+    #[inline(always)]
+    fn caller(&self) -> Option<&Caller> {
+        if let Source::Caller(remote) = self { Some(&remote.caller) } else { None }
+    }
+
+    /// S81.
+    #[inline]
+    fn wants_loose_replies(&self) -> bool {
+        matches!(self, Source::Caller(remote) if remote.caller.version < 5)
+    }
+
+    /// Whether [`Escorted::TOO_LONG`] makes its front send it again.
+    #[inline]
+    fn knows_too_long(&self) -> bool {
+        matches!(self.order().work, Work::Escorted(_)) && !self.wants_loose_replies()
     }
 
     #[inline]
@@ -97,7 +115,7 @@ impl<N: Neighbour> Owner<N> {
     #[inline(always)]
     fn hand_on(&self, mut source: Source<N>, answer: Answer) {
         let counted_bytes = match (&answer, std::mem::take(&mut source.made_mut().counted_bytes)) {
-            (Answer::Reply(reply), 0) => self.replies.count(reply.len()),
+            (Answer::Reply(reply), 0) => self.count_reply(source.caller(), reply.len()),
             (Answer::Reply(_), counted_bytes) => counted_bytes,
             (_, counted_bytes) => {
                 self.shut_out_of(&source).add(source.order());
@@ -106,7 +124,9 @@ impl<N: Neighbour> Owner<N> {
         };
         match source {
             Source::Neighbour(ordered) => self.answer_neighbour(Answered { ordered, answer }, counted_bytes),
-            Source::Caller(remote) => remote.answer(answer, self.replies.charge_for(counted_bytes)),
+            Source::Caller(remote) => {
+                remote.answer(answer, remote.caller.replies.charge_for(counted_bytes as usize))
+            }
         }
     }
 
@@ -121,9 +141,12 @@ impl<N: Neighbour> Owner<N> {
     }
 
     #[inline]
-    fn made(&self, reply: Bytes, long_value: Option<Box<Bytes>>) -> Made {
-        let counted_bytes =
-            self.replies.count(reply.len() + long_value.as_ref().map_or(0, |value| value.len()));
+    fn made(&self, source: &Source<N>, reply: Bytes, long_value: Option<Box<Bytes>>) -> Made {
+        if source.knows_too_long() && reply == Escorted::TOO_LONG && !hooks::sabotaged("S25.long") {
+            self.shut_out_of(source).add(source.order());
+        }
+        let counted_bytes = self
+            .count_reply(source.caller(), reply.len() + long_value.as_ref().map_or(0, |value| value.len()));
         let messages = self.boards.messages.take();
         Made {
             has_succeeded: !reply.starts_with(b"-"),
@@ -155,9 +178,9 @@ impl<N: Neighbour> Operation for OrderJob<N> {
         }
     }
 
-    /// A watch must see whether a field has expired.
-    fn is_always_needed(kind: u8) -> bool {
-        tenure_commands::may_have_field_deadlines(kind)
+    fn tidy(entry: Entry<'_>, keys: &Keys<'_>) -> Option<tenure_commands::Update> {
+        tenure_commands::tidy(entry.kind, entry.value, keys, |ms| keys.has_passed(ms))
+            .filter(|_| !tenure_host::hooks::sabotaged("S11.field"))
     }
 
     fn needs_value(&self, key: usize) -> bool {
@@ -199,8 +222,9 @@ impl<N: Neighbour> Operation for OrderJob<N> {
             && let Some(owner) = self.owner.upgrade().filter(|owner| owner.may_run(&self.source))
             && let Some(reply) = owner.scratch.bulk(entry.value)
         {
+            let counted_bytes = owner.count_reply(self.source.caller(), reply.len());
             let made = self.source.made_mut();
-            (made.counted_bytes, made.has_succeeded) = (owner.replies.count(reply.len()), true);
+            (made.counted_bytes, made.has_succeeded) = (counted_bytes, true);
             made.reply = Some(reply);
             owner.count_lookup(true);
             return true;
@@ -235,18 +259,29 @@ impl<N: Neighbour> Operation for OrderJob<N> {
                 .encode(order.protocol, |reply| reply.bulk_header(long_value.insert(Box::new(value)).len()))
         } else if let Some(progress) = progress {
             owner.boards.messages.replace(messages_so_far);
-            resume(order, &mut owner.keyspace(keys), progress)
+            resume(order, source.wants_loose_replies(), &mut owner.keyspace(keys), progress)
         } else {
             let mut stopped = None;
             let reply = owner.scratch.encode(order.protocol, |reply| {
-                stopped = execute(&order.work, &mut owner.keyspace(keys), reply, None);
+                stopped = execute(
+                    &order.work,
+                    source.wants_loose_replies(),
+                    &mut owner.keyspace(keys),
+                    reply,
+                    None,
+                );
             });
             match stopped {
                 None => reply,
                 Some(progress) => suspend(keys, progress, reply.into()),
             }
         };
-        *self.source.made_mut() = owner.made(reply, long_value);
+        *self.source.made_mut() = owner.made(source, reply, long_value);
+    }
+
+    #[inline(always)]
+    fn share(&self) -> Option<&Rc<Share>> {
+        Some(&self.source.caller()?.replies.share)
     }
 
     fn reply_bytes(&self) -> usize {
@@ -260,7 +295,9 @@ impl<N: Neighbour> Operation for OrderJob<N> {
         }
         let Made { counted_bytes, .. } = std::mem::take(self.source.made_mut());
         if counted_bytes > 0 {
-            drop(self.owner.upgrade().map(|owner| owner.replies.charge_for(counted_bytes)));
+            self.owner
+                .upgrade()
+                .inspect(|owner| owner.release_reply(self.source.caller(), counted_bytes as usize));
         }
     }
 
@@ -284,23 +321,33 @@ impl<N: Neighbour> Operation for OrderJob<N> {
     }
 
     fn reply(&self) -> Option<Cow<'_, [u8]>> {
-        self.source.made().reply.as_deref().map(Cow::from)
+        Some(Cow::from(match self.source.made().reply.as_deref()? {
+            Escorted::TOO_LONG if self.source.knows_too_long() => Escorted::TOO_LONG_RECEIPT,
+            reply => reply,
+        }))
     }
 
-    fn abridged_reply(&self) -> Option<Vec<u8>> {
-        let Work::Escorted(escorted) = &self.source.order().work else { return None };
-        escorted.abridge(self.source.made().reply.clone()?)
+    /// S25: the cause may be a read's, so the write is tried again alone.
+    fn reply_if_refused(&self) -> Option<&'static [u8]> {
+        self.source.knows_too_long().then_some(Escorted::TOO_LONG)
     }
 
     fn replay(&mut self, receipt: Receipt) {
         self.forget_reply();
         let Some(owner) = self.owner.upgrade() else { return };
         let reply = match receipt {
+            Receipt::Reply(reply) if self.source.knows_too_long() && reply == Escorted::TOO_LONG_RECEIPT => {
+                Escorted::TOO_LONG.into()
+            }
             Receipt::Reply(reply) => reply,
             Receipt::Refusal(text) => owner.scratch.error(text),
             Receipt::Forgotten => FORGOTTEN,
         };
-        *self.source.made_mut() = owner.made(reply, None);
+        *self.source.made_mut() = owner.made(&self.source, reply, None);
+        if published_by(self.source.order()).is_some() {
+            // S93: it has nothing to post, but is counted.
+            self.source.made_mut().messages = Some(Box::default());
+        }
     }
 
     #[inline(never)]
@@ -309,7 +356,7 @@ impl<N: Neighbour> Operation for OrderJob<N> {
         match self.source.made_mut().reply.take_if(|_| matches!(outcome, Outcome::Done)) {
             Some(reply) => {
                 if let Some(messages) = self.source.made_mut().messages.take() {
-                    owner.boards.post(self.source.order(), messages);
+                    return owner.post_and_answer(self.source, messages, reply);
                 }
                 owner.hand_on(self.source, Answer::Reply(reply))
             }
@@ -324,7 +371,15 @@ impl<N: Neighbour> OrderJob<N> {
         let answer = match outcome {
             Outcome::Done | Outcome::NotOwner => Answer::Returned,
             Outcome::Refused(refusal) => owner.answer_to(&refusal),
-            Outcome::Unknown => Answer::Unknown,
+            Outcome::Unknown => {
+                // S117: it may yet be saved, and its events are lost with it.
+                let has_messages =
+                    self.source.made_mut().messages.as_ref().is_some_and(|it| !it.to_post.is_empty());
+                if has_messages && let Some(board) = owner.boards.of(self.source.order().partition) {
+                    board.in_turn(async |board| board.end_feeds_of_events().await);
+                }
+                Answer::Unknown
+            }
         };
         self.forget_reply();
         owner.answer(self.source, answer);
@@ -333,14 +388,14 @@ impl<N: Neighbour> OrderJob<N> {
 
 /// Runs a later slice of an execution, whose reply has left the scratch buffer.
 #[cold]
-fn resume(order: &Order, keys: &mut StoreKeys, mut progress: Box<Progress>) -> Bytes {
+fn resume(order: &Order, is_loose: bool, keys: &mut StoreKeys, mut progress: Box<Progress>) -> Bytes {
     let mut output = std::mem::take(&mut progress.reply);
     if output.len() > LONG_REPLY_BYTES && output.capacity() < BUDGET_BYTES {
         // Growing later would copy it all in one step. Pages that stay untouched cost nothing.
         output.reserve(BUDGET_BYTES - output.len());
     }
     let reply = &mut Reply::new(&mut output, order.protocol);
-    match execute(&order.work, keys, reply, Some(progress)) {
+    match execute(&order.work, is_loose, keys, reply, Some(progress)) {
         None => Vec::from(output).into_boxed_slice().into(),
         Some(progress) => suspend(keys.keys, progress, output),
     }

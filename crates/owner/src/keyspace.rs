@@ -1,7 +1,9 @@
 //! The store's keys and pages, as commands see them.
 
+use std::time::Duration;
+
 use bytes::{Bytes, BytesMut};
-use tenure_collections::{Error, PageId, Pages, Update};
+use tenure_collections::{Pages, Update};
 use tenure_commands::{Entry, Keyspace, Messenger, may_have_field_deadlines};
 use tenure_host::hooks;
 use tenure_store::Keys;
@@ -23,6 +25,10 @@ impl Keyspace for StoreKeys<'_, '_> {
         self.keys.now_ms()
     }
 
+    fn next_us(&self) -> u64 {
+        self.keys.next_us()
+    }
+
     fn has_passed(&self, deadline_ms: u64) -> bool {
         self.keys.has_passed(deadline_ms)
     }
@@ -30,6 +36,10 @@ impl Keyspace for StoreKeys<'_, '_> {
     fn get(&self, key: usize) -> Option<Entry<'_>> {
         let entry = self.keys.get(key)?;
         Some(Entry { kind: entry.kind, deadline_ms: entry.deadline_ms, value: entry.value })
+    }
+
+    fn is_present(&self, key: usize) -> Option<bool> {
+        self.keys.is_present(key)
     }
 
     fn bytes(&self, key: usize) -> Bytes {
@@ -45,19 +55,14 @@ impl Keyspace for StoreKeys<'_, '_> {
     }
 
     fn pages(&self) -> &dyn Pages {
-        self
+        self.keys
     }
 
     fn put_collection(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, update: Update) {
         if hooks::sabotaged("S11.field") && may_have_field_deadlines(kind) && update.only_removes {
             return;
         }
-        update.pages.into_iter().for_each(|(id, page)| self.keys.put_page(id, page));
-        if update.only_removes {
-            self.keys.shrink(key, kind, deadline_ms, update.head);
-        } else {
-            self.keys.put(key, kind, deadline_ms, update.head);
-        }
+        self.keys.put_collection(key, kind, deadline_ms, update);
     }
 
     fn delete(&mut self, key: usize) {
@@ -80,36 +85,21 @@ impl Keyspace for StoreKeys<'_, '_> {
         self.keys.reach(name)
     }
 
+    fn reach_to_delete(&mut self, name: &[u8]) -> Option<Option<usize>> {
+        self.keys.reach_to_delete(name)
+    }
+
     fn messenger(&self) -> Option<&dyn Messenger> {
         Some(self.boards)
+    }
+
+    fn charge(&mut self, time: Duration) {
+        self.keys.charge(time);
     }
 
     fn must_stop(&mut self, held_bytes: usize) -> bool {
         self.keys.must_stop(
             held_bytes + self.boards.messages.borrow().as_ref().map_or(0, |messages| messages.bytes),
         )
-    }
-}
-
-impl Pages for StoreKeys<'_, '_> {
-    #[inline]
-    fn page(&self, id: PageId) -> Result<&[u8], Error> {
-        self.keys.page(id)
-    }
-
-    fn share(&self, id: PageId) -> Result<Bytes, Error> {
-        self.keys.page_bytes(id)
-    }
-
-    fn max_record_bytes(&self) -> usize {
-        self.max_value_bytes
-    }
-
-    fn new_collection(&self) -> Option<u64> {
-        Some(self.keys.new_collection())
-    }
-
-    fn is_short_of_room(&self) -> bool {
-        self.keys.is_short_of_room()
     }
 }

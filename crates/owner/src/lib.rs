@@ -9,16 +9,18 @@
 //! | `overtaking`, `marks`, `recent_writes` | Holds a write that may have come too late, until its front has vouched for it |
 //! | `get`, `job`, `listing` | Has the store run a brief read or an order |
 //! | `execution` | Applies its work to its keys |
-//! | `listening`, `board` | Tells fronts of messages, and of changes to the keys that their clients wait for |
+//! | `listening`, `posting`, `board`, `bequests` | Tells fronts of messages, and of changes to the keys that their clients wait for |
 //! | `fence` | Voids the writes that their front may have given up on |
 //! | `replies` | Stops the store from making replies while too many have not left |
 
+mod bequests;
 mod board;
 mod caller;
 mod execution;
 mod fence;
 mod gateways;
 mod get;
+mod intake;
 mod job;
 mod keyspace;
 mod listening;
@@ -26,6 +28,7 @@ mod listing;
 mod marks;
 mod overtaking;
 mod owner;
+mod posting;
 mod recent_writes;
 mod replies;
 mod serving;

@@ -5,14 +5,15 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tenure_commands::{Events, Message, Messenger};
 use tenure_host::{Instant, now, sleep, sleep_until, spawn};
 use tenure_orders::news::{Listening, WantedEvents};
-use tenure_orders::{Answer, Layout, Messages, Order, PartitionId, Work};
+use tenure_orders::{Answer, Layout, Messages, PartitionId, Work};
 use tenure_resp::{Protocol, key_slot};
 use tenure_store::{Observer, Standing};
 
-use crate::board::{Board, Hall};
+use crate::board::{Board, Hall, Reader};
 use crate::caller::Caller;
 use crate::job::Source;
 use crate::owner::{Neighbour, Owner};
@@ -38,7 +39,7 @@ impl Boards {
         Boards { hall, layout, boards, events_asked, messages }
     }
 
-    fn of(&self, partition: PartitionId) -> Option<Rc<Board>> {
+    pub fn of(&self, partition: PartitionId) -> Option<Rc<Board>> {
         self.boards.borrow().get(&partition).cloned()
     }
 
@@ -46,26 +47,19 @@ impl Boards {
         RefMut::map(self.messages.borrow_mut(), Option::get_or_insert_default)
     }
 
-    /// For an order that has been saved.
-    #[cold]
-    #[expect(clippy::boxed_local, reason = "the caller is on the path of every request")]
-    pub fn post(&self, order: &Order, messages: Box<Messages>) {
-        let Some(board) = self.of(order.partition) else { return };
-        if order.is_repeat() {
-            board.end_feeds_carried_over();
-        }
-        messages.to_post.into_iter().for_each(|message| board.post(message));
-    }
-
     pub fn forget(&self, caller: &Rc<Caller>) {
-        self.boards.borrow().values().for_each(|board| board.forget(caller));
+        for board in self.boards.borrow().values() {
+            let reader = Reader::Caller(caller.clone());
+            board.in_turn(async move |board| board.forget(&reader));
+        }
     }
 }
 
 impl Messenger for Boards {
+    /// Only by name, for the receipt. The whole count is made as the message is posted.
     fn count_listeners(&self, message: &Message) -> usize {
         self.of(self.layout.partition_of(key_slot(&message.channel)))
-            .map_or(0, |board| board.clients_for(message))
+            .map_or(0, |board| board.count_by_name(message))
     }
 
     fn deliver(&self, message: Message) {
@@ -88,16 +82,16 @@ impl Messenger for Boards {
 }
 
 impl<N: Neighbour> Owner<N> {
-    pub(crate) fn put_up_board(&self, partition: PartitionId) {
+    pub(crate) fn put_up_board(&self, partition: PartitionId, was_given: bool) {
         self.take_down_boards();
         let Some(epoch) = self.store.epoch(partition) else { return };
-        let board = Rc::new(Board::new(self.boards.hall.clone(), partition, epoch, self.store.losses()));
+        let board = Board::new(self.boards.hall.clone(), partition, epoch, self.store.losses(), was_given);
         self.observe(partition, &board);
         let fresh = Rc::downgrade(&board);
         self.boards.boards.borrow_mut().insert(partition, board);
         spawn(async move {
             sleep(BACKLOG_LIFE).await;
-            fresh.upgrade().inspect(|board| board.drop_backlog());
+            fresh.upgrade().inspect(|board| board.in_turn(async |board| board.drop_backlog()));
         });
     }
 
@@ -105,7 +99,8 @@ impl<N: Neighbour> Owner<N> {
         self.boards.boards.borrow_mut().retain(|&partition, board| {
             let stays = self.store.epoch(partition) == Some(board.epoch);
             if !stays {
-                board.end_stay(board.losses.get() == self.store.losses());
+                let was_handed_over = board.losses.get() == self.store.losses();
+                board.in_turn(async move |board| board.end_stay(was_handed_over).await);
             } else if self.store.standing(partition) == Standing::Serving {
                 board.losses.set(self.store.losses());
             }
@@ -122,7 +117,9 @@ impl<N: Neighbour> Owner<N> {
 
     fn observe(&self, partition: PartitionId, board: &Rc<Board>) {
         let is_needed = board.has_key_topics() || !self.boards.events().are_none();
-        self.store.observe(partition, is_needed.then(|| board.clone() as Rc<dyn Observer>));
+        if self.store.epoch(partition) == Some(board.epoch) {
+            self.store.observe(partition, is_needed.then(|| board.clone() as Rc<dyn Observer>));
+        }
     }
 
     /// S38: events are made only while some front has subscribers that they may be for.
@@ -141,7 +138,9 @@ impl<N: Neighbour> Owner<N> {
                     sleep_until(end).await;
                 }
                 owner.boards.events_asked.take();
-                owner.boards.boards.borrow().values().for_each(|board| board.end_feeds_of_events());
+                for board in owner.boards.boards.borrow().values() {
+                    board.in_turn(async |board| board.end_feeds_of_events().await);
+                }
                 owner.set_events(Events::default());
             });
         }
@@ -155,47 +154,57 @@ impl<N: Neighbour> Owner<N> {
 
     #[cold]
     pub(crate) fn listen(self: &Rc<Self>, source: Source<N>) {
-        let Work::Listening(listening) = &source.order().work else {
-            unreachable!("only such work comes here")
+        let Some(board) = self.boards.of(source.order().partition) else {
+            return self.answer(source, Answer::Returned);
         };
-        let answer = self.change_feed(&source, listening);
-        self.answer(source, answer);
+        let (owner, counts) = (self.clone(), matches!(listening_of(&source), Listening::Count { .. }));
+        let serve = async move |board: Rc<Board>| {
+            let answer = owner.serve_listening(&board, &source).await.map_or(Answer::Returned, Answer::Reply);
+            owner.answer(source, answer);
+        };
+        board.in_turn(
+            async move |board| if counts { board.when_known(serve).await } else { serve(board).await },
+        );
     }
 
-    fn change_feed(self: &Rc<Self>, source: &Source<N>, listening: &Listening) -> Answer {
-        let partition = source.order().partition;
-        let caller = if let Source::Caller(remote) = source { Some(&remote.caller) } else { None };
-        let Some(board) = self.boards.of(partition).filter(|_| caller.is_none_or(|caller| caller.is_open()))
-        else {
-            return Answer::Returned;
+    /// `None` if its channel has closed.
+    async fn serve_listening(self: &Rc<Self>, board: &Rc<Board>, source: &Source<N>) -> Option<Bytes> {
+        let (reader, front) = match source {
+            Source::Neighbour(_) => (Reader::Neighbour, self.neighbour.name()),
+            Source::Caller(remote) => {
+                let caller = Some(&remote.caller).filter(|caller| caller.is_open())?;
+                (Reader::Caller(caller.clone()), caller.rank.get().map_or(0, |rank| rank.front))
+            }
         };
-        let feed = match *listening {
+        let (feed, refused) = match *listening_of(source) {
             Listening::Open { feed, after, events, ref topics } => {
                 self.want_events(events);
-                board.open(feed, caller, after, events.events, topics);
-                feed
+                (feed, board.open(feed, (reader.clone(), front), after, events.events, topics).await)
             }
             Listening::Tune { feed, events, ref topics } => {
                 self.want_events(events);
-                board.tune(feed, topics);
-                feed
+                (feed, board.tune(feed, topics).await)
             }
             Listening::Close { feed } => {
-                board.close(feed);
-                feed
+                board.close(feed, front);
+                (feed, Vec::new())
+            }
+            Listening::Bequest(ref bequest) => {
+                board.inherit(bequest).await;
+                (bequest.feed, Vec::new())
             }
             Listening::Totals => {
                 let ([misses, hits], store) = (self.lookups.each_ref().map(Cell::get), self.store.stats());
                 let share = store.pool_capacity_bytes / u64::from(self.layout.partitions) * store.partitions;
                 let totals = [hits, misses, store.expired_keys, store.live_bytes, share, store.keys];
-                return Answer::Reply(self.scratch.encode(Protocol::Resp2, |reply| {
+                return Some(self.scratch.encode(Protocol::Resp2, |reply| {
                     reply.array(totals.len());
                     totals.into_iter().for_each(|total| reply.integer(total as i64));
                 }));
             }
             Listening::Count { kind, ref name } => {
-                let counts = board.count(kind, name.as_ref());
-                return Answer::Reply(self.scratch.encode(Protocol::Resp2, |reply| {
+                let counts = board.census(kind, name.as_ref()).await;
+                return Some(self.scratch.encode(Protocol::Resp2, |reply| {
                     reply.map(counts.len());
                     for (name, clients) in counts {
                         reply.bulk(name);
@@ -204,9 +213,20 @@ impl<N: Neighbour> Owner<N> {
                 }));
             }
         };
-        self.observe(partition, &board);
-        Answer::Reply(
-            self.scratch.encode(Protocol::Resp2, |reply| reply.count(board.is_open(feed, caller).into())),
-        )
+        self.observe(source.order().partition, board);
+        let is_open = board.is_open(feed, &reader);
+        Some(self.scratch.encode(Protocol::Resp2, |reply| {
+            if is_open && !refused.is_empty() {
+                reply.array(refused.len());
+                refused.into_iter().for_each(|place| reply.count(place));
+            } else {
+                reply.count(is_open.into());
+            }
+        }))
     }
+}
+
+fn listening_of<N: Neighbour>(source: &Source<N>) -> &Listening {
+    let Work::Listening(listening) = &source.order().work else { unreachable!("only such work comes here") };
+    listening
 }

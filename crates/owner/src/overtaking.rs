@@ -7,6 +7,8 @@
 //!
 //! A front whose machine was paused may not know how old its writes are. So after a silence its times count for nothing,
 //! until it has given a word, before which it looks at other machines' clocks.
+//!
+//! S108: a word takes a round trip, which may be long. So it is awaited for as long as its front's pulses come.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -26,8 +28,10 @@ use crate::owner::{Neighbour, Owner};
 
 /// For a hang-up that is on its way, or in a turn that has begun.
 const MARGIN: Duration = Duration::from_millis(50);
-/// The longest that a key waits for a word.
+/// The longest that a key waits for the word of a front that is silent.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// And of any front. A channel with a longer round trip would not have opened.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// If it lasted, the first doubted write after a stall would be refused, however much later.
 const SLOWNESS: Duration = Duration::from_secs(1);
 
@@ -59,6 +63,10 @@ impl Credit {
         self.heard_at.get().is_some_and(|at| at >= moment)
     }
 
+    pub fn is_heard(&self) -> bool {
+        self.heard_at.get().is_some_and(|at| at.elapsed() < PATIENCE) && !hooks::sabotaged("S107.reply")
+    }
+
     pub fn owed_words(&self) -> usize {
         self.unanswered.borrow().len()
     }
@@ -66,12 +74,17 @@ impl Credit {
     pub fn note_word(&self, is_wanted: bool) {
         let Some(doubt) = self.unanswered.borrow_mut().pop_front() else { return };
         doubt.is_wanted.set(Some(is_wanted));
-        self.slow_until.set(if doubt.asked_at.elapsed() >= PATIENCE {
-            now() + SLOWNESS
-        } else {
-            Instant::default()
-        });
-        self.silent.update(|silent| silent.filter(|&(_, ended)| doubt.asked_at < ended));
+        let was_silent = self.silent.get().is_some_and(|(_, ended)| doubt.asked_at < ended);
+        let is_late = doubt.asked_at.elapsed() >= if was_silent { PATIENCE } else { LONGEST_WAIT };
+        self.slow_until.set(if is_late { now() + SLOWNESS } else { Instant::default() });
+        self.silent.update(|silent| silent.filter(|_| was_silent));
+    }
+
+    /// Unless the caller is heard before then.
+    fn deadline_for(&self, doubt: &Doubt) -> Instant {
+        let quiet_since = self.heard_at.get().unwrap_or_default().max(doubt.asked_at);
+        (quiet_since + PATIENCE)
+            .min(doubt.asked_at + if hooks::sabotaged("S108") { PATIENCE } else { LONGEST_WAIT })
     }
 }
 
@@ -161,7 +174,7 @@ impl<N: Neighbour> Owner<N> {
     #[inline]
     fn go_on(self: &Rc<Self>, source: Source<N>, doubt: Option<Rc<Doubt>>) {
         if let (Some(pending), Source::Caller(remote)) = (&doubt, &source) {
-            let (caller, is_overdue) = (&remote.caller, pending.asked_at.elapsed() >= PATIENCE);
+            let (caller, is_overdue) = (&remote.caller, now() >= remote.caller.credit.deadline_for(pending));
             match pending.is_wanted.get() {
                 Some(true) => {}
                 Some(false) => return self.answer(source, Answer::Returned),
@@ -185,11 +198,13 @@ impl<N: Neighbour> Owner<N> {
         let Waiting { orders, marks, sessions, changed } = &self.waiting;
         loop {
             // The first one is always doubted, since it waits for no other.
-            let first = orders.borrow().first().and_then(|(_, doubt)| Some(doubt.as_ref()?.asked_at));
-            match first {
-                Some(asked_at) => {
-                    _ = timeout(PATIENCE.saturating_sub(asked_at.elapsed()), changed.notified()).await
-                }
+            let deadline_of = |held: &Held<N>| match held {
+                (Source::Caller(remote), Some(doubt)) => Some(remote.caller.credit.deadline_for(doubt)),
+                _ => None,
+            };
+            let soonest = orders.borrow().iter().filter_map(deadline_of).min();
+            match soonest {
+                Some(deadline) => _ = timeout(deadline - now(), changed.notified()).await,
                 None => changed.notified().await,
             }
             end_of_turn().await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tenure_host::{TimeSlice, spawn};
 use tenure_orders::gauge::Gauge;
-use tenure_orders::news::News;
+use tenure_orders::news::{Listening, News};
 use tenure_orders::{Answer, Answered, Item, Layout, Order, Ordered, PartitionId, Roll, Scratch};
 use tenure_store::{Length, Store};
 
@@ -21,6 +21,7 @@ use crate::replies::Replies;
 
 /// For each size of request.
 const ORDER_BYTES: [usize; 3] = [16 << 20, 8 << 20, 32 << 20];
+const BEGUN_ORDER_BYTES: [usize; 3] = [1 << 20, 3 << 20, 24 << 20];
 const PAGE_BYTES: [usize; 3] = [4 << 20, 12 << 20, 32 << 20];
 
 /// The front of an owner's own node.
@@ -32,6 +33,12 @@ pub trait Neighbour: 'static {
     /// S28: the order that a brief read would have been.
     fn spell_out(&self, get: GetOf<Self>) -> Box<Self::Ordered>;
     fn hear(&self, news: News);
+    /// Until it has delivered most of what it has heard.
+    fn room_for_news(&self) -> impl Future<Output = ()>;
+    /// What other owners know it by.
+    fn name(&self) -> u128;
+    /// Whether that reached whoever serves the partition now.
+    fn tell_owner(&self, partition: PartitionId, listening: Listening) -> impl Future<Output = bool>;
     /// See [`tenure_orders::Listing::MapLife`].
     fn map_life(&self) -> Duration;
     /// A caller's routes, which are of this plan, count the node dead.
@@ -57,6 +64,8 @@ pub struct Owner<N: Neighbour> {
     pub(crate) waiting: Waiting<N>,
     /// Callers' orders have their own gauge, since two nodes' clients may each wait for the other node.
     pub(crate) orders: Rc<Gauge>,
+    /// S107: what has come of the orders that have given their room up.
+    pub(crate) begun_orders: Rc<Gauge>,
     /// The replies of listings, while they are being made.
     pub(crate) pages: Rc<Gauge>,
     pub(crate) replies: Rc<Replies>,
@@ -85,6 +94,7 @@ impl<N: Neighbour> Owner<N> {
             recent_writes: RecentWrites::new(layout.partitions),
             waiting: Waiting::default(),
             orders: Gauge::new(ORDER_BYTES),
+            begun_orders: Gauge::new(BEGUN_ORDER_BYTES),
             pages: Gauge::new(PAGE_BYTES),
             replies: Replies::new(store.outlet()),
             outgoing_bytes: Rc::default(),
@@ -123,9 +133,9 @@ impl<N: Neighbour> Owner<N> {
     }
 
     /// As soon as the store has begun to serve the partition.
-    pub fn note_arrival(&self, partition: PartitionId) {
+    pub fn note_arrival(&self, partition: PartitionId, was_given: bool) {
         self.fences.note_arrival(partition);
-        self.put_up_board(partition);
+        self.put_up_board(partition, was_given);
     }
 
     /// Of callers' orders, and of replies that have not been handed on.

@@ -3,11 +3,14 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tenure_store::{Length, Outlet};
+use tenure_store::{Length, Outlet, Share, Shares};
+
+use crate::caller::Caller;
+use crate::owner::{Neighbour, Owner};
 
 /// Of long replies, together with all that the neighbour's clients are reading.
-const LONG_BYTES: usize = 48 << 20;
-const SHORT_BYTES: usize = 32 << 20;
+const LONG_BYTES: usize = Length::Long.most_bytes();
+const SHORT_BYTES: usize = Length::Short.most_bytes();
 /// Long replies alone seldom get this far.
 const SEVERE_BYTES: usize = 96 << 20;
 
@@ -22,11 +25,21 @@ pub struct Replies {
     made_bytes: [Cell<usize>; 2],
     /// Ready to be written to clients that keep reading.
     draining_bytes: Cell<usize>,
+    shares: Shares,
 }
 
 impl Replies {
     pub fn new(outlet: Rc<Outlet>) -> Rc<Replies> {
-        Rc::new(Replies { outlet, made_bytes: Default::default(), draining_bytes: Cell::new(0) })
+        Rc::new(Replies {
+            outlet,
+            made_bytes: Default::default(),
+            draining_bytes: Cell::new(0),
+            shares: Shares::default(),
+        })
+    }
+
+    pub fn add_caller(self: &Rc<Self>) -> CallersReplies {
+        CallersReplies { all: self.clone(), share: self.shares.add() }
     }
 
     #[inline]
@@ -34,7 +47,7 @@ impl Replies {
         self.made_bytes[0].get() + self.made_bytes[1].get()
     }
 
-    /// Returns what it has counted, which is nothing for a free reply. That must be released, or become a charge.
+    /// Returns what it has counted, which is nothing for a free reply. That must be released.
     #[inline]
     pub fn count(&self, bytes: usize) -> u32 {
         let Some(length) = Length::of(bytes) else { return 0 };
@@ -46,20 +59,12 @@ impl Replies {
         bytes as u32
     }
 
-    #[inline]
-    pub fn charge_for(self: &Rc<Self>, counted_bytes: u32) -> Option<ReplyCharge> {
-        (counted_bytes > 0).then(|| ReplyCharge { replies: self.clone(), bytes: counted_bytes as usize })
-    }
-
     /// Stops counting a reply of this length.
-    pub fn release_one(self: &Rc<Self>, bytes: usize) {
-        drop(self.charge_for_one(bytes));
-    }
-
-    /// For a reply of this length, which has been counted unless it is free.
-    #[inline]
-    pub fn charge_for_one(self: &Rc<Self>, bytes: usize) -> Option<ReplyCharge> {
-        Length::of(bytes).map(|_| ReplyCharge { replies: self.clone(), bytes })
+    pub fn release_one(&self, bytes: usize) {
+        if let Some(length) = Length::of(bytes) {
+            self.made_bytes[length as usize].update(|made| made - bytes);
+            self.set_gates();
+        }
     }
 
     /// Stops counting this many bytes of each [`Length`].
@@ -83,9 +88,31 @@ impl Replies {
     }
 }
 
+/// S110: one caller's replies count among all, and in its own share.
+#[derive(Clone)]
+pub struct CallersReplies {
+    all: Rc<Replies>,
+    pub share: Rc<Share>,
+}
+
+impl CallersReplies {
+    /// As [`Replies::count`]. It may also become a charge.
+    #[inline]
+    pub fn count(&self, bytes: usize) -> u32 {
+        Length::of(bytes).inspect(|&length| self.share.count(length, bytes));
+        self.all.count(bytes)
+    }
+
+    /// For a reply of this length, which has been counted unless it is free.
+    #[inline]
+    pub fn charge_for(&self, bytes: usize) -> Option<ReplyCharge> {
+        Length::of(bytes).map(|_| ReplyCharge { replies: self.clone(), bytes })
+    }
+}
+
 /// Counts one reply, until it is dropped.
 pub struct ReplyCharge {
-    replies: Rc<Replies>,
+    replies: CallersReplies,
     bytes: usize,
 }
 
@@ -98,7 +125,21 @@ impl ReplyCharge {
 impl Drop for ReplyCharge {
     fn drop(&mut self) {
         let length = Length::of(self.bytes).expect("a free reply has no charge");
-        self.replies.made_bytes[length as usize].update(|made| made - self.bytes);
-        self.replies.set_gates();
+        self.replies.all.release_one(self.bytes);
+        self.replies.share.release(length, self.bytes);
+    }
+}
+
+impl<N: Neighbour> Owner<N> {
+    /// For a `caller`, or else for the neighbour.
+    #[inline]
+    pub(crate) fn count_reply(&self, caller: Option<&Caller>, bytes: usize) -> u32 {
+        caller.map_or_else(|| self.replies.count(bytes), |caller| caller.replies.count(bytes))
+    }
+
+    #[inline]
+    pub(crate) fn release_reply(&self, caller: Option<&Caller>, bytes: usize) {
+        caller
+            .map_or_else(|| self.replies.release_one(bytes), |caller| drop(caller.replies.charge_for(bytes)));
     }
 }

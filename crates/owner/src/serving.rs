@@ -5,9 +5,9 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{Either, select};
+use futures_util::future::select;
 use tenure_host::{Instant, Recycled, Stream, hooks, now, sleep, spawn};
-use tenure_orders::gauge::{Charge, Size};
+use tenure_orders::gauge::Size;
 use tenure_orders::link::{PULSE, Reader, SILENCE_PATIENCE, Writer};
 use tenure_orders::wire::{self, Head, Malformed, Notice, Permit, ToFront, ToOwner};
 use tenure_orders::{Answer, Failure, OPERATION_BYTES, Order, PartitionId};
@@ -20,16 +20,16 @@ use crate::job::Source;
 use crate::owner::{Neighbour, Owner};
 
 /// Orders may wait their turn for any time, so their front hears this often that the owner runs.
-const REASSURANCE: Duration = Duration::from_millis(500);
-/// A caller whose replies keep others waiting is given up after this long without a pulse.
-const CROWDED_PATIENCE: Duration = Duration::from_millis(500);
+pub(crate) const REASSURANCE: Duration = Duration::from_millis(500);
+/// A caller that has stopped, and keeps others waiting, is given up after this long.
+pub(crate) const CROWDED_PATIENCE: Duration = Duration::from_millis(500);
 /// The store takes this many orders together, between two looks at the clock.
 const LONGEST_RUN: usize = 32;
 
 impl<N: Neighbour> Owner<N> {
     /// For a caller that has passed the handshake. Returns when it is gone.
-    pub async fn serve(self: &Rc<Self>, stream: &Stream, trust: Trust) {
-        let caller = Rc::new(Caller::new(self.outgoing_bytes.clone()));
+    pub async fn serve(self: &Rc<Self>, stream: &Stream, trust: Trust, version: u16) {
+        let caller = Rc::new(Caller::new(version, self.replies.add_caller(), self.outgoing_bytes.clone()));
         let (read, write) = (pin!(self.read(&caller, stream, trust)), pin!(self.write(&caller, stream)));
         let carry = async { select(write, read).await.factor_first().0 };
         let Err(failure) = select(pin!(carry), pin!(self.notice_stop(&caller))).await.factor_first().0;
@@ -40,7 +40,8 @@ impl<N: Neighbour> Owner<N> {
     }
 
     async fn write(&self, caller: &Caller, stream: &Stream) -> Result<Infallible, Failure> {
-        let (mut batch, mut writer) = (Vec::new(), Writer::new(stream, Some(SILENCE_PATIENCE)));
+        let is_heard = || caller.credit.is_heard();
+        let (mut batch, mut writer) = (Vec::new(), Writer::new(stream, Some(&is_heard)));
         loop {
             caller.next_batch(&mut batch).await;
             let state = ToFront::State { clock: now(), arrivals: self.fences.arrivals() };
@@ -73,10 +74,10 @@ impl<N: Neighbour> Owner<N> {
                 continue;
             }
             trust.check_length(head)?;
-            let bytes = head.bytes + OPERATION_BYTES;
-            let _room = if head.is_order() { Some(self.make_room(caller, bytes).await) } else { None };
-            match self.decode(caller, self.read_body(&mut reader, head, trust).await?, trust)? {
+            let (body, _room) = self.read_body(caller, &mut reader, head, trust).await?;
+            match self.decode(caller, body, trust)? {
                 ToOwner::Order { id, order, permit } => self.take(caller, trust, head, (id, order, permit)),
+                ToOwner::Unsound { id } => caller.reject(id),
                 ToOwner::Notice(Notice::Opening { front, number, sender }) => {
                     caller.rank.get_or_init(|| self.fences.open(front, number));
                     caller.sender.set(sender);
@@ -125,8 +126,15 @@ impl<N: Neighbour> Owner<N> {
                 && head.is_call()
                 && Size::of(head.bytes + OPERATION_BYTES) == Size::Tiny
                 && let Some(body) = reader.body_at_hand()?
-                && let ToOwner::Order { id, order, permit } = self.decode(caller, body, trust)?
             {
+                let (id, order, permit) = match self.decode(caller, body, trust)? {
+                    ToOwner::Order { id, order, permit } => (id, order, permit),
+                    ToOwner::Unsound { id } => {
+                        caller.reject(id);
+                        continue;
+                    }
+                    ToOwner::Notice(_) => unreachable!("its head is a call's"),
+                };
                 let is_light = order.work.key_count() == 1;
                 self.take(caller, trust, head, (id, order, permit));
                 if !is_light {
@@ -185,19 +193,6 @@ impl<N: Neighbour> Owner<N> {
         }
     }
 
-    /// Before an order is read on.
-    async fn make_room(&self, caller: &Caller, bytes: usize) -> Charge {
-        if let Some(room) = self.orders.try_reserve(bytes) {
-            return room;
-        }
-        // The orders that have the room may be waiting for this channel's answers to leave.
-        caller.move_window(|window| window.is_lifted = true);
-        let Either::Left((room, _)) =
-            select(pin!(self.orders.reserve(bytes)), pin!(keep_reassuring(caller))).await;
-        caller.move_window(|window| window.is_lifted = false);
-        room
-    }
-
     /// Replies for a node that has stopped would keep the store's outlet shut for everyone.
     async fn notice_stop(&self, caller: &Caller) -> Result<Infallible, Failure> {
         let (outlet, mut missed) = (self.store.outlet(), 0);
@@ -209,18 +204,12 @@ impl<N: Neighbour> Owner<N> {
             let is_listening = !caller.window.borrow().is_lifted && !caller.is_backed_up();
             let is_missed = is_listening && caller.holds_replies() && !caller.credit.has_heard_since(before);
             missed = if is_missed { missed + 1 } else { 0 };
-            let is_in_the_way = outlet.is_shut(Length::Long) || outlet.is_shut(Length::Short);
+            let is_in_the_way = outlet.is_shut(Length::Long)
+                || outlet.is_shut(Length::Short)
+                || caller.replies.share.holds_up_keys();
             if PULSE * missed >= if is_in_the_way { CROWDED_PATIENCE } else { SILENCE_PATIENCE } {
                 return Err(Failure::NotReading);
             }
         }
-    }
-}
-
-/// While nothing is read, and so no pulse is heard.
-async fn keep_reassuring(caller: &Caller) -> Infallible {
-    loop {
-        sleep(REASSURANCE).await;
-        caller.tell_state();
     }
 }

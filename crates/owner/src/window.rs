@@ -79,12 +79,12 @@ mod tests {
 
     #[test]
     fn only_short_answers_of_other_sessions_pass_a_full_window() {
-        let (replies, mut window) = (Replies::new(Default::default()), Window::default());
+        let (replies, mut window) = (Replies::new(Default::default()).add_caller(), Window::default());
         let unsent = |id, session, bytes| Unsent {
             id,
             session,
             answer: Answer::Unknown,
-            charge: replies.charge_for(replies.count(bytes)),
+            charge: replies.charge_for(replies.count(bytes) as usize),
         };
         let released =
             |window: &mut Window| Vec::from_iter(std::iter::from_fn(|| Some(window.release()?.id)));

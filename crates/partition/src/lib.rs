@@ -38,14 +38,14 @@ mod salvage;
 mod segments;
 mod space;
 
-pub use authority::{Offer, Offering, SeatState, read_seats};
+pub use authority::{Intent, Offer, Offering, SeatState, read_seats};
 pub use check::{Report, SpaceReport, check};
 pub use copies::{
     Need, Progress, RepairError, Wholeness, cancel_repair, capacity_without_a_zone, declare_lost, drain,
-    drain_together, exposed_bytes, insist_on_room_after_moves, insist_on_room_at, is_dispensable,
-    keep_orders, repair, replace_empty_disks, survey, zone_warning,
+    drain_together, exposed_bytes, give_up_last_writes, insist_on_room_after_moves, insist_on_room_at,
+    is_dispensable, keep_orders, repair, replace_empty_disks, survey, zone_warning,
 };
-pub use cycle::{MOST_CYCLES, Urgency};
+pub use cycle::Urgency;
 pub use error::Error;
 pub use expiry::{Overdue, Review};
 pub use geometry::{KeyHash, Limits};

@@ -9,7 +9,8 @@ use tenure_pool::{Leases, Moment, PartitionId, Pool};
 
 use crate::authority::{Authority, Hearsay};
 use crate::copies::{Pace, Service};
-use crate::cycle::Cleaner;
+use crate::cycle::{Cleaner, MOST_CYCLES};
+use crate::expiry::PutOff;
 use crate::format::place::{Segment, SegmentCopy};
 use crate::index::Index;
 use crate::log::Log;
@@ -85,6 +86,11 @@ impl Site {
         self.space.is_full()
     }
 
+    /// Cycles that compete for the last free segments each hold some, and none gets enough.
+    pub fn most_cycles(&self) -> usize {
+        MOST_CYCLES - self.space.cycles_forgone.get()
+    }
+
     /// Whether puts may soon have to wait for the cleaner.
     pub fn is_tight(&self) -> bool {
         self.segments.pool.members().into_iter().any(|member| self.space.is_tight(member))
@@ -106,6 +112,7 @@ pub struct Partition {
     pub(crate) index: RefCell<Index>,
     pub(crate) cleaner: RefCell<Cleaner>,
     pub(crate) demand: RefCell<Demand>,
+    pub(crate) put_off: RefCell<PutOff>,
 }
 
 impl Partition {

@@ -18,14 +18,16 @@ impl Pool {
             let greeting = link.greeting();
             let has_shrunk = seen.is_some_and(|seen| seen.count > greeting.synced_count);
             if member.boot.get() != Some(greeting.boot) || has_shrunk {
-                self.admit(&member, &link, &address).await?;
+                while !self.admit(&member, &link, &address).await? {}
             }
             if lane == Lane::Request {
                 link.keep_cadence();
             }
+            self.insist_on_not_barred(&member)?;
             self.insist_on_use_of(&member).map(|()| link)
         }
         .await;
+        self.tally_last_moment(&member, outcome.as_ref().ok());
         report_change(&member, &outcome);
         outcome
     }
@@ -47,6 +49,7 @@ impl Pool {
         let address = member.address();
         let link = self.connect(member, previous).await?;
         self.check_superblock(member, &link).await?;
+        self.insist_on_not_barred(member)?;
         member.insist_on_address(&address).map(|()| link)
     }
 
@@ -61,7 +64,7 @@ impl Pool {
         };
         member.is_port_closed.set(matches!(link, Err(ConnectError::Refused(_))));
         let link = link.map_err(|error| member.unreachable(error))?;
-        self.insist_on_one_pool().await.map_err(|fork| member.unreachable(fork))?;
+        self.insist_on_own_side(member, &link).await?;
         if member.only_boot.get().is_some_and(|boot| boot != link.greeting().boot) {
             return Err(member.unreachable("it has restarted during the migration"));
         }
@@ -92,16 +95,17 @@ impl Pool {
         Ok(())
     }
 
-    async fn admit(&self, member: &Rc<Member>, link: &Link, address: &str) -> Result<(), PoolError> {
+    /// False if it must start again.
+    async fn admit(&self, member: &Rc<Member>, link: &Link, address: &str) -> Result<bool, PoolError> {
         let (notes, seconded) = join(self.gather_notes(member, link), self.have_seconded(member, link)).await;
-        let entry_and_pages =
-            try_join(self.read_own_entry(member, link), self.layout().read_seat_index(link));
-        let (identity, entry_and_pages) = join(self.check_superblock(member, link), entry_and_pages).await;
+        let entries_and_pages = try_join(self.read_entries(link), self.layout().read_seat_index(link));
+        let (identity, entries_and_pages) =
+            join(self.check_superblock(member, link), entries_and_pages).await;
         identity?;
-        let (own_entry, pages) = entry_and_pages.map_err(|lost| member.unreachable(lost))?;
+        let (entries, pages) = entries_and_pages.map_err(|lost| member.unreachable(lost))?;
         if !member.excused.get() {
             let own_entry = self
-                .identify(member, link, Entry::decode(&own_entry))
+                .identify(member, link, entries[usize::from(member.id.0)].clone())
                 .map_err(|refusal| member.refused(refusal))?;
             // What a twin has done must not be held against the disk that the directory names.
             member.insist_on_address(address)?;
@@ -113,12 +117,15 @@ impl Pool {
             }
         }
         seconded?;
+        if !self.agree_on_moves(member, link, &entries).await? {
+            return Ok(false);
+        }
         member.insist_on_address(address)?;
         let needs_no_index = member.excused.get() || self.0.takes_any_format.get();
         let pages = pages.or_else(|| needs_no_index.then(|| member.seat_pages.take()));
         member.seat_pages.replace(pages.ok_or_else(|| member.refused(Refusal::Damaged))?);
         member.boot.set(Some(link.greeting().boot));
-        Ok(())
+        Ok(true)
     }
 
     /// The disk's own copy of its entry, if it is the disk that the latest entry names.

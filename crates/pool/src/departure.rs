@@ -54,8 +54,7 @@ async fn give_up<Failure: From<AdminError>, Cause: Display>(
         let has_replaced = |disk: &Disk| disk.identity() == entry.disk && entry.incarnation > 0;
         match successor {
             // C24: the disk of one that an operator declares lost is left alone, whoever came first.
-            _ if member.is_lost() => Ok((entry.may_return && !is_unattended)
-                .then(|| (id, Entry { may_return: false, revision: entry.revision + 1, ..entry }))),
+            _ if member.is_lost() => Ok(pool.without_return(id).filter(|_| !is_unattended)),
             Some(disk) if has_replaced(&disk) && !disk.is_blank() => {
                 format_as(pool, id, disk, &format_member).await?;
                 Ok(None)
@@ -66,7 +65,9 @@ async fn give_up<Failure: From<AdminError>, Cause: Display>(
             .into()),
             Some(disk) => {
                 check().await?;
-                let disk = format_as(pool, id, disk, &format_member).await?;
+                let disk = disk
+                    .unless_it_hangs(async |disk| format_as(pool, id, disk, &format_member).await)
+                    .await?;
                 hooks::probe("repair: a replacement was formatted");
                 let (incarnation, identity) = (entry.incarnation + 1, disk.identity());
                 Ok(Some((id, Entry { incarnation, disk: identity, ..revised(entry, &disk) })))
@@ -93,6 +94,14 @@ async fn give_up<Failure: From<AdminError>, Cause: Display>(
     Ok(disk.mark_ready().await.map(|_| true)?)
 }
 
+impl Pool {
+    /// Whether an empty disk that could take the member's place answers where it was.
+    pub async fn has_successor(&self, id: MemberId) -> bool {
+        let Ok(member) = self.member(id) else { return false };
+        find_successor(self, &member, None).await.is_ok_and(|successor| successor.is_some())
+    }
+}
+
 /// The disk that is to take the member's place, or that has done so in an earlier run.
 async fn find_successor(
     pool: &Pool,
@@ -113,6 +122,12 @@ async fn find_successor(
             })
     };
     match Disk::require(address.unwrap_or(&member.address()), &pool.0.secrets).await {
+        // One that nobody has named, and that cannot take the member's place, is no reason to keep the member.
+        Ok(disk)
+            if address.is_none() && is_unused(&disk) && (disk.size() < entry.size || disk.hangs().await) =>
+        {
+            Ok(None)
+        }
         Ok(disk) if is_unused(&disk) && disk.size() < entry.size => Err(AdminError::Invalid(format!(
             "memory node {id} needs a size of at least {} bytes",
             entry.size
@@ -165,6 +180,10 @@ pub async fn begin_leaving<Failure: From<AdminError>>(
 ) -> Result<(), Failure> {
     pool.member(id).map_err(AdminError::from)?;
     let propose = async || {
+        if pool.is_lost(id) {
+            // C24: the disk of one that an operator drains is left alone, even if the standing order came first.
+            return Ok(pool.without_return(id));
+        }
         if !pool.is_active(id) {
             // One that never finished joining holds nothing.
             return Ok(departure(pool, id, Stage::Lost).filter(|_| !pool.leaving().contains(&id)));

@@ -32,7 +32,9 @@ impl Pool {
         }
         if entry.address != known.address {
             tracing::info!(member = %id, address = entry.address, "a memory node has moved");
-            member.former_address.replace((entry.disk == known.disk).then(|| member.address()));
+            if entry.disk == known.disk && *member.address() != entry.address {
+                member.note_move();
+            }
             member.relocate(&entry.address);
         }
         self.note_directory_change();

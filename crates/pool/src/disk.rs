@@ -4,9 +4,13 @@
 //! never overwrites anything, and a word that has been stamped is never zero again.
 
 use std::fmt::Display;
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::select;
+use tenure_host::{sleep, timeout};
 use tenure_verbs::{ConnectError, Link, Secrets};
 
 use crate::layout::Words;
@@ -18,7 +22,10 @@ use crate::seat_table::encode_index;
 use crate::{AdminError, Layout, MemberId, Pool, Refusal, STAMP_BYTES, fresh_stamp};
 
 const WORDS_PER_VERB: u32 = 256;
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const HANG: Duration = Duration::from_secs(10);
 
+#[derive(Clone)]
 pub(crate) struct Disk {
     pub address: String,
     pub link: Link,
@@ -84,6 +91,9 @@ impl Disk {
             domain: domain_of(zone, &self.address),
             has_plain_zone: true,
             may_return: false,
+            has_moved: false,
+            is_beside_aliases: false,
+            former_addresses: Default::default(),
             deals: 0,
             arrival: Arrival::default(),
             departure: None,
@@ -106,6 +116,27 @@ impl Disk {
 
     pub async fn cas(&self, address: u64, expected: &[u8], new: Bytes) -> Result<bool, AdminError> {
         self.link.cas(address, new.len() as u32, expected, new).await.map_err(|lost| self.unreachable(lost))
+    }
+
+    /// C30: by a swap that changes nothing.
+    pub async fn hangs(&self) -> bool {
+        let stamp = self.record.slice(..STAMP_BYTES as usize);
+        timeout(HANG, self.cas(0, &stamp, stamp.clone())).await.is_none()
+    }
+
+    /// A node whose disk hangs still sends heartbeats, so `work` by itself would wait for ever.
+    pub async fn unless_it_hangs<T>(
+        self,
+        work: impl AsyncFnOnce(Disk) -> Result<T, AdminError>,
+    ) -> Result<T, AdminError> {
+        let hang = async {
+            sleep(PROBE_INTERVAL).await;
+            while !self.hangs().await {
+                sleep(PROBE_INTERVAL).await;
+            }
+            Err(self.unreachable("it takes no write; look at its disk"))
+        };
+        select(Box::pin(work(self.clone())), pin!(hang)).await.factor_first().0
     }
 
     pub async fn read_words(&self, words: Words) -> Result<Vec<u8>, AdminError> {

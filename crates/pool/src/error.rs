@@ -20,12 +20,15 @@ pub enum PoolError {
     /// Only different settings can mend it.
     #[error("cannot open the pool: {0}")]
     Misconfigured(Arc<str>),
+    /// C26: final for the process, which alone may have the evidence.
+    #[error("this pool runs twice: {0}")]
+    RunsTwice(Arc<str>),
 }
 
 impl PoolError {
     /// True if retrying will not help until an operator acts.
     pub fn is_permanent(&self) -> bool {
-        matches!(self, PoolError::Refused { .. } | PoolError::Misconfigured(_))
+        matches!(self, PoolError::Refused { .. } | PoolError::Misconfigured(_) | PoolError::RunsTwice(_))
     }
 
     pub fn is_empty_disk(&self) -> bool {

@@ -1,68 +1,269 @@
-//! C19: a pool that runs twice.
+//! C26: a pool that runs twice.
 //!
-//! One disk that a move left behind is only an old disk. Two can be a quorum, with writes of their own, and nothing shows
-//! whether they were restarted by mistake or the moves were a clone's. So a worker that finds two uses neither side.
+//! A clone that was made from copied directories records the same moves as a pool that has really moved. One disk that a move
+//! left behind is only an old disk, but two can be a quorum with writes of their own. So a process is never carried across
+//! two such moves against the evidence, and it starts across them only on its operator's word.
 
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::join_all;
-use tenure_host::timeout;
-use tenure_verbs::Link;
+use futures_util::future::{join, join_all, try_join_all};
+use tenure_host::{hooks, sleep};
+use tenure_verbs::{Greeting, Link, LinkLost, Point};
 
-use crate::Pool;
 use crate::disk::Disk;
 use crate::member::Member;
-use crate::records::Entry;
+use crate::membership::publish;
+use crate::pool::{LANES, WeakPool};
+use crate::records::{ENTRY_BYTES, Entry};
+use crate::{Lane, MemberId, Pool, PoolError};
 
-/// After real moves from machines that are now off, new links wait this long, once.
-const PATIENCE: Duration = Duration::from_secs(1);
-/// Of a partition's three seats.
-const QUORUM: usize = 2;
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+const ADVICE: &str = "If they did move, stop the old nodes and correct --pool. If the pool was copied, stop the copy and \
+                      every memory node that both use: only a backup makes a second pool";
 
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "this pool runs twice: the memory nodes at {} are recorded as moved, but still answer. If they did move, stop them. \
-     If the pool was copied, stop the copy and any memory node that both use, and restart the compute nodes",
-    .0.join(", ")
-)]
-pub(crate) struct Fork(Vec<Arc<str>>);
+/// C42: why no thread of a process may use the pool any more, once one has found that it runs twice.
+pub type ForkNews = Arc<OnceLock<PoolError>>;
 
-impl Pool {
-    /// If it fails, every link has been closed. Each new one must pass here.
-    pub(crate) async fn insist_on_one_pool(&self) -> Result<(), Fork> {
-        let has_moved = |member: &&Rc<Member>| member.former_address.borrow().is_some();
-        let moved = Vec::from_iter(self.0.members.borrow().values().filter(has_moved).cloned());
-        // With one copy the witnesses refuse a disk that was left behind, and no link to them may be held up.
-        if moved.len() < QUORUM || self.needs_witnesses() {
-            return Ok(());
-        }
-        let found = join_all(moved.iter().map(|member| self.find_left_behind(member))).await;
-        let running = Vec::from_iter(found.into_iter().flatten());
-        if running.len() < QUORUM {
-            return Ok(());
-        }
-        for member in self.0.members.borrow().values() {
-            member.doubt();
-            member.side.for_each(Link::close);
-        }
-        Err(Fork(running))
+/// What one process knows of the places that a member has left. It forgets none of it.
+#[derive(Clone, Default)]
+pub(crate) struct Moves {
+    addresses: Vec<Arc<str>>,
+    /// How many of those have been tried at least once.
+    tried: usize,
+    /// The last that was seen there, until the new disk has been compared with it.
+    seen: Vec<Point>,
+    /// Where another disk than the directory's has run since they parted.
+    rival: Option<Arc<str>>,
+}
+
+impl Member {
+    /// Before it is looked for elsewhere.
+    pub fn note_move(&self) {
+        let links = (0..LANES).map(|lane| self.admitted.last(lane)).chain([self.side.last(0)]).flatten();
+        let last = links
+            .filter(|link| link.greeting().disk == self.entry.borrow().disk)
+            .max_by_key(Link::answered_at);
+        let mut moves = self.moves.borrow_mut();
+        moves.addresses.push(self.address());
+        moves.seen.extend(last.map(|link| Point { boot: link.greeting().boot, count: link.synced_count() }));
     }
 
-    /// The member's former address, if its disk answers there and knows nothing of the move. Otherwise that is forgotten.
-    async fn find_left_behind(&self, member: &Member) -> Option<Arc<str>> {
-        let address = member.former_address.borrow().clone()?;
-        let is_left_behind = async {
-            let disk = Disk::find(&address, &self.0.secrets).await.ok()?;
-            let own = Entry::decode(&self.read_own_entry(member, &disk.link).await.ok()?)?;
-            let entry = member.entry.borrow();
-            Some(disk.identity() == entry.disk && own.address != entry.address && own < *entry)
-        };
-        if timeout(PATIENCE, is_left_behind).await.flatten() == Some(true) {
-            return Some(address);
+    pub fn has_rival(&self) -> bool {
+        self.moves.borrow().rival.is_some()
+    }
+
+    pub fn rival(&self) -> Option<Arc<str>> {
+        self.moves.borrow().rival.clone()
+    }
+
+    /// Its disk answers at two addresses, or at one that it has left and knows nothing of that.
+    pub fn note_rival(&self, address: &str) {
+        self.moves.borrow_mut().rival.get_or_insert_with(|| address.into());
+    }
+
+    fn compare_with_seen(&self, greeting: &Greeting, seen: &[Point]) {
+        if greeting.disk == self.entry.borrow().disk && !hooks::sabotaged("C26.history") {
+            let mut moves = self.moves.borrow_mut();
+            if moves.rival.is_none() && !seen.iter().all(|&point| greeting.includes(point)) {
+                moves.rival = moves.addresses.last().cloned();
+            }
+            moves.seen.retain(|point| !seen.contains(point));
         }
-        member.former_address.borrow_mut().take_if(|former| *former == address);
-        None
+    }
+}
+
+impl Pool {
+    /// C42: no handle that shares `news` gets another reply from a memory node, once any has found a second pool. Every
+    /// answer to a client needs one (C12).
+    pub fn share_forks(&self, news: &ForkNews) {
+        let news = self.0.fork_news.get_or_init(|| news.clone()).clone();
+        self.0.traffic.is_halted.get_or_init(|| Box::new(move || news.get().is_some()));
+    }
+
+    /// The entries of all the members known, as one disk has them.
+    pub(crate) async fn read_entries(&self, link: &Link) -> Result<Vec<Option<Entry>>, LinkLost> {
+        let count = self.0.members.borrow().keys().last().map_or(0, |last| u32::from(last.0) + 1);
+        let records = link.read(self.layout().directory().address, count * ENTRY_BYTES).await?;
+        Ok(records.chunks(ENTRY_BYTES as usize).map(Entry::decode).collect())
+    }
+
+    /// Before a worker uses a disk, each hears of the moves that the other knows of. So whoever finds a clone's writes on a
+    /// disk finds its moves there too. False if that took time, and what else was read of the disk must be read again.
+    pub(crate) async fn agree_on_moves(
+        &self,
+        member: &Member,
+        link: &Link,
+        entries: &[Option<Entry>],
+    ) -> Result<bool, PoolError> {
+        if !self.0.belief.is_for_serving.get() {
+            return Ok(true);
+        }
+        self.learn_moves(entries);
+        let had_to_ask = self.try_former_addresses().await;
+        self.insist_on_use_of(member)?;
+        let is_news = |(id, entry): &(MemberId, Entry)| {
+            let known = entries.get(usize::from(id.0)).and_then(Option::as_ref);
+            let is_elsewhere = known.is_some_and(|known| known < entry && known.address != entry.address);
+            entry.has_moved && is_elsewhere && *id != member.id
+        };
+        let news = Vec::from_iter(self.directory().into_iter().filter(is_news));
+        let told = try_join_all(news.iter().map(|(id, entry)| publish(self, link, *id, entry))).await;
+        Ok(told.map_err(|lost| member.unreachable(lost))?.is_empty() && !had_to_ask)
+    }
+
+    /// For a root that too few trusted seats stand for, which a clone may have written. Fails if one of them has moved.
+    pub async fn insist_on_no_move_of(&self, seats: impl Iterator<Item = MemberId>) -> Result<(), PoolError> {
+        if hooks::sabotaged("C26.root") {
+            return Ok(());
+        }
+        let read = async |id| {
+            let link = self.link(id, Lane::Request).await?;
+            self.learn_moves(&self.read_entries(&link).await.map_err(|lost| self.unreachable(id, lost))?);
+            Ok::<_, PoolError>((id, link))
+        };
+        let links = try_join_all(seats.map(read)).await?;
+        let lost = links.into_iter().find(|(_, link)| link.is_lost());
+        lost.map_or(Ok(()), |(id, _)| Err(self.unreachable(id, "it has just moved or restarted")))
+    }
+
+    fn learn_moves(&self, entries: &[Option<Entry>]) {
+        for (id, entry) in (0..).map(MemberId).zip(entries) {
+            entry.iter().filter(|entry| entry.has_moved).for_each(|entry| self.learn(id, entry.clone()));
+        }
+    }
+
+    /// Returns once all that matter have been tried, and says whether any had to be.
+    pub(crate) async fn try_former_addresses(&self) -> bool {
+        let is_untried = |member: &Rc<Member>| {
+            let moves = member.moves.borrow();
+            moves.tried < moves.addresses.len()
+        };
+        let had_to = self.moved_quorum().iter().any(is_untried);
+        while self.moved_quorum().iter().any(is_untried) {
+            self.look_for_rivals().await;
+        }
+        had_to
+    }
+
+    async fn look_for_rivals(&self) {
+        join_all(self.moved_quorum().iter().map(|member| self.look_for_rival(member))).await;
+        // A new disk that could not be compared may be a clone's too.
+        self.stop_if_forked(|member| {
+            let moves = member.moves.borrow();
+            moves.rival.is_some() || moves.tried == moves.addresses.len() && !moves.seen.is_empty()
+        });
+    }
+
+    async fn look_for_rival(&self, member: &Member) {
+        let Moves { addresses, seen, rival, .. } = member.moves.borrow().clone();
+        let compare = async {
+            if !seen.is_empty()
+                && let Ok(disk) = Disk::find(&member.address(), &self.0.secrets).await
+            {
+                member.compare_with_seen(disk.link.greeting(), &seen);
+            }
+        };
+        let visit = async |address: &Arc<str>| {
+            let disk = Disk::find(address, &self.0.secrets).await.ok()?;
+            let own = Entry::decode(&self.read_own_entry(member, &disk.link).await.ok()?)?;
+            let entry = member.entry.borrow().clone();
+            let is_left_behind = disk.identity() == entry.disk && own.address != entry.address && own < entry;
+            (is_left_behind && !hooks::sabotaged("C26.watch")).then(|| member.note_rival(address))
+        };
+        if rival.is_none() {
+            join(compare, join_all(addresses.iter().map(visit))).await;
+        }
+        let mut moves = member.moves.borrow_mut();
+        moves.tried = moves.tried.max(addresses.len());
+    }
+
+    /// For good, if one member has a rival, and those in doubt could decide something.
+    pub(crate) fn stop_if_forked(&self, is_in_doubt: impl Fn(&Member) -> bool) {
+        let doubted = self.quorum_among(is_in_doubt);
+        if doubted.iter().any(|member| member.has_rival()) {
+            hooks::probe("pool: found that it runs twice");
+            let describe = |member: &Rc<Member>| {
+                let other = member.rival().or(member.moves.borrow().addresses.last().cloned());
+                let (listed, other) =
+                    (&member.entry.borrow().address, other.unwrap_or_else(|| member.address()));
+                format!("memory node {} is recorded at {listed}, and has also run at {other}", member.id)
+            };
+            let sides = Vec::from_iter(doubted.iter().map(describe)).join("; ");
+            let error = PoolError::RunsTwice(format!("{sides}. {ADVICE}. Then start this again").into());
+            if self.0.fork_news.get().is_some_and(|news| news.set(error.clone()).is_ok()) {
+                tracing::error!("{error}");
+            }
+            self.stop(error);
+        }
+    }
+
+    /// A given address that is unexplained may be where a pool is stopped, of which this is the clone. So its silence is no
+    /// evidence, however long it lasts.
+    pub(crate) async fn insist_on_named_moves(&self) -> Result<(), PoolError> {
+        self.stop_if_forked(Member::has_rival);
+        self.insist_on_not_superseded()?;
+        let is_unnamed = |member: &Member| member.was_unnamed.get() && !member.is_lost();
+        let unnamed = self.quorum_among(|member| member.entry.borrow().has_moved && is_unnamed(member));
+        if unnamed.is_empty() || !self.0.belief.is_for_serving.get() || hooks::sabotaged("C26") {
+            return Ok(());
+        }
+        let unexplained = self.0.unexplained_addresses.borrow().len();
+        let is_outdated = match unexplained {
+            _ if unnamed.iter().any(|member| member.has_rival()) => true,
+            0 => false,
+            // Any one member may be down, and this may be another name for it.
+            1 => {
+                let sought = Vec::from_iter(
+                    self.0.members.borrow().values().filter(|it| is_unnamed(it)).map(|it| it.address()),
+                );
+                try_join_all(sought.iter().map(|address| Disk::find(address, &self.0.secrets))).await.is_ok()
+            }
+            _ => true,
+        };
+        if !is_outdated {
+            return Ok(());
+        }
+        let reason = format!(
+            "--pool is from before memory nodes {} moved, or this pool runs twice. {ADVICE}",
+            numbers(&unnamed)
+        );
+        Err(PoolError::NotReady(reason.into()))
+    }
+
+    fn moved_quorum(&self) -> Vec<Rc<Member>> {
+        self.quorum_among(|member| {
+            let moves = member.moves.borrow();
+            moves.rival.is_some() || !moves.addresses.is_empty()
+        })
+    }
+
+    /// All the chosen members, or none if no two of them share a partition. With one copy any two may be each other's
+    /// witnesses, and one that has departed may have shared with any.
+    pub(crate) fn quorum_among(&self, is_chosen: impl Fn(&Member) -> bool) -> Vec<Rc<Member>> {
+        let chosen = Vec::from_iter(self.0.members.borrow().values().filter(|it| is_chosen(it)).cloned());
+        let has_two_seats = |partition| {
+            let seats = self.seats(partition as u16);
+            chosen.iter().filter(|member| seats.contains(&member.id)).count() > 1
+        };
+        let is_quorum = chosen.len() >= self.0.members.borrow().len().min(2)
+            && (self.needs_witnesses()
+                || chosen.iter().any(|member| !self.is_active(member.id))
+                || (0..self.layout().partitions).any(has_two_seats));
+        if is_quorum { chosen } else { Vec::new() }
+    }
+}
+
+fn numbers(members: &[Rc<Member>]) -> String {
+    Vec::from_iter(members.iter().map(|member| member.id.to_string())).join(", ")
+}
+
+/// An original that was stopped or out of reach may come back at any time.
+pub(crate) async fn watch_former_addresses(weak: WeakPool) {
+    loop {
+        sleep(WATCH_INTERVAL).await;
+        let Some(pool) = weak.upgrade() else { return };
+        pool.look_for_rivals().await;
     }
 }

@@ -70,6 +70,8 @@ impl Pool {
                 entry.iter().for_each(|entry| self.learn(id, entry.clone()));
             }
         }
+        // C26: a clone's moves must not be passed on to its original.
+        self.try_former_addresses().await;
         let is_news = |(id, entry): &(MemberId, Entry)| {
             let known = copy.get(usize::from(id.0)).and_then(Option::as_ref);
             // Its own entry is what shows that a move left this disk behind, or that another has replaced it.

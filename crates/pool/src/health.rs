@@ -228,6 +228,12 @@ impl Pool {
         member.is_being_tested.set(false);
     }
 
+    /// It waits for as long as the member's disk hangs.
+    pub async fn takes_a_write(&self, member: MemberId) -> bool {
+        let Ok(member) = self.member(member) else { return false };
+        self.sync(&member).await
+    }
+
     async fn await_sync(self, member: Rc<Member>) {
         self.sync(&member).await;
         member.syncing_since.set(None);

@@ -57,19 +57,22 @@ impl Pool {
 
     /// To the newest that this release reads. True if any member lacked it.
     pub async fn raise_level(&self) -> Result<bool, PoolError> {
-        self.revise_superblocks(|| self.meet_level(newest_level())).await
+        let members = self.members_to_revise().await?;
+        self.meet_level(newest_level());
+        self.revise_superblocks(&members).await
     }
 
-    /// Writes on every member the level and name that this worker has after `change`. True if that changed any.
-    pub(crate) async fn revise_superblocks(&self, change: impl FnOnce()) -> Result<bool, PoolError> {
-        // A disk that is refused gets both when it is mended.
+    /// Fails unless all answer. A disk that is refused gets the level and the name when it is mended.
+    pub(crate) async fn members_to_revise(&self) -> Result<Vec<MemberId>, PoolError> {
         let reach = async |member| match self.link(member, Lane::Request).await {
             Err(PoolError::Refused { .. }) => Ok(None),
             link => link.map(|_| Some(member)),
         };
-        let members =
-            Vec::from_iter(try_join_all(self.members().into_iter().map(reach)).await?.into_iter().flatten());
-        change();
+        Ok(try_join_all(self.members().into_iter().map(reach)).await?.into_iter().flatten().collect())
+    }
+
+    /// True if that changed any.
+    pub(crate) async fn revise_superblocks(&self, members: &[MemberId]) -> Result<bool, PoolError> {
         let changes = try_join_all(members.iter().map(|&member| self.revise_superblock(member))).await?;
         self.post_directory_change().await;
         Ok(changes.contains(&true))
@@ -91,7 +94,7 @@ impl Pool {
         }
     }
 
-    fn refused(&self, member: MemberId, refusal: Refusal) -> PoolError {
+    pub(crate) fn refused(&self, member: MemberId, refusal: Refusal) -> PoolError {
         self.member(member).map_or_else(|unknown| unknown, |member| member.refused(refusal))
     }
 }

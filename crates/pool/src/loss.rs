@@ -14,6 +14,9 @@ use crate::membership::{announce, copy_directory, revised};
 use crate::records::{Entry, NOTE_BYTES, Point, Stage};
 use crate::{AdminError, Lane, MemberId, Pool, PoolError, Refusal};
 
+/// Of one member's disks. Each loss uses up a share of the partitions' epochs.
+pub const MOST_LOSSES: u32 = 500;
+
 /// Takes a refused member's old or empty disk as the truth, and begins a new history.
 ///
 /// A rollback that outlived every witness is not refused, but may leave pointers to what the disk has lost.
@@ -33,6 +36,12 @@ pub async fn accept_loss<Failure: Display>(
     pool.look_up(&[id]).await;
     let member = pool.member(id)?;
     let is_refused = insist_on_loss(pool, &member, address, &lacks_data).await?;
+    if pool.incarnation(id) >= MOST_LOSSES {
+        return Err(AdminError::Invalid(format!(
+            "memory node {id} has had {MOST_LOSSES} losses and replacements, which is the most that a pool can accept; \
+             nothing was changed. Restore a backup into a new pool"
+        )));
+    }
     pool.stop_awaiting().await;
     // With two copies an old disk needs no new history: only what points at its losses must go.
     if !is_refused && !pool.needs_witnesses() {
@@ -64,7 +73,11 @@ pub async fn accept_loss<Failure: Display>(
     // With one copy the announcement comes last, since this command will not run again after it.
     disk.mark_ready().await?;
     // This command may reach the disk by an address that only it can use.
-    let mut entry = if address.is_some() { revised(entry, &disk) } else { entry };
+    let mut entry = if address.is_some() {
+        revised(entry, &disk)
+    } else {
+        Entry { former_addresses: entry.addresses_so_far(), ..entry }
+    };
     (entry.incarnation, entry.disk) = (incarnation, disk.identity());
     // One that was declared lost serves what it has, until a repair has drained it.
     entry.stage = entry.stage.min(Stage::Leaving);
@@ -148,6 +161,7 @@ pub(crate) fn excusing(pool: &Pool, id: MemberId, disk: &Disk) -> Result<Pool, P
     let member = private.member(id)?;
     member.address.replace(disk.address.as_str().into());
     member.excused.set(true);
+    member.is_declared.set(true);
     let stage = member.entry.borrow().stage.min(Stage::Leaving);
     member.entry.borrow_mut().stage = stage;
     Ok(private)
@@ -209,5 +223,7 @@ fn private_copy(pool: &Pool) -> Result<Pool, PoolError> {
         private.learn(member.id, member.entry.borrow().clone());
         private.member(member.id)?.address.replace(member.address());
     }
+    private.take_side_of(pool);
+    pool.0.fork_news.get().inspect(|news| private.share_forks(news));
     Ok(private)
 }

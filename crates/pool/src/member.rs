@@ -6,8 +6,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tenure_host::Instant;
-use tenure_verbs::Link;
+use tenure_verbs::{Link, Point};
 
+use crate::fork::Moves;
 use crate::line::Line;
 use crate::pool::LANES;
 use crate::records::{Entry, Stage};
@@ -20,8 +21,15 @@ pub(crate) struct Member {
     pub entry: RefCell<Entry>,
     /// The address that this worker was given for it, until the directory reports a move.
     pub address: RefCell<Arc<str>>,
-    /// C19: where it was before a move, unless the disk that was left there has been seen to be gone.
-    pub former_address: RefCell<Option<Arc<str>>>,
+    pub moves: RefCell<Moves>,
+    /// C26: an address for it that has never been seen to lead to the same process as the directory's.
+    pub unproven_alias: RefCell<Option<Arc<str>>>,
+    /// Where it was looked for when this worker started.
+    pub first_address: RefCell<Option<Arc<str>>>,
+    /// That was not among the given addresses.
+    pub was_unnamed: Cell<bool>,
+    /// C43: the operator of this command has said where its disk is.
+    pub is_declared: Cell<bool>,
     /// The links to the right disk.
     pub admitted: Rc<Line>,
     /// A link for notes and the directory only. It needs no admission, which itself depends on them.
@@ -44,6 +52,8 @@ pub(crate) struct Member {
     /// While it lags: since when it has owed a sync.
     pub syncing_since: Cell<Option<Instant>>,
     pub witness: Witness,
+    /// C40: how far it had come when this worker last lost it.
+    pub tallied: Cell<Point>,
     /// Set only inside `accept_loss`, which must reach the disk that everybody else refuses.
     pub excused: Cell<bool>,
     /// Set only inside a migration, which checks the history of one boot and so may use no other.
@@ -58,7 +68,11 @@ impl Member {
             id,
             address: RefCell::new(entry.address.as_str().into()),
             entry: RefCell::new(entry),
-            former_address: RefCell::default(),
+            moves: RefCell::default(),
+            unproven_alias: RefCell::default(),
+            first_address: RefCell::default(),
+            was_unnamed: Cell::default(),
+            is_declared: Cell::default(),
             admitted: Rc::default(),
             side: Rc::default(),
             boot: Cell::default(),
@@ -73,6 +87,7 @@ impl Member {
             slowest_sync: Cell::default(),
             syncing_since: Cell::default(),
             witness: Witness::default(),
+            tallied: Cell::default(),
             excused: Cell::default(),
             only_boot: Cell::default(),
             is_given_up: Cell::default(),

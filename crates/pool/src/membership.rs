@@ -99,7 +99,14 @@ pub async fn set_address(
     // It may have missed the moves of others.
     copy_directory(pool, &disk).await?;
     let entry = member.entry.borrow().clone();
-    announce(pool, &disk, member.id, revised(entry, &disk)).await?;
+    let has_moved = entry.has_moved || entry.address != address;
+    publish_from(
+        pool,
+        &disk,
+        member.id,
+        Entry { has_moved, is_beside_aliases: false, ..revised(entry, &disk) },
+    )
+    .await?;
     Ok(member.id)
 }
 
@@ -138,7 +145,8 @@ impl Pool {
 }
 
 pub(crate) fn revised(entry: Entry, disk: &Disk) -> Entry {
-    Entry { revision: entry.revision + 1, address: disk.address.clone(), ..entry }
+    let former_addresses = entry.addresses_so_far();
+    Entry { revision: entry.revision + 1, address: disk.address.clone(), former_addresses, ..entry }
 }
 
 /// With the pool's counts, which must not fall if it replaces the entry that had the greatest.
@@ -206,8 +214,19 @@ pub(crate) async fn publish_directory(pool: &Pool, link: &Link) -> Result<(), Li
         .collect()
 }
 
+/// For a disk that has just been given a place in the pool.
+pub(crate) async fn announce(
+    pool: &Pool,
+    disk: &Disk,
+    id: MemberId,
+    mut entry: Entry,
+) -> Result<(), AdminError> {
+    entry.is_beside_aliases |= entry.address == disk.address && pool.reaches_others_by_aliases(id);
+    publish_from(pool, disk, id, entry).await
+}
+
 /// Puts a new entry on the member's own disk, where it takes effect, and then on every member in reach.
-pub(crate) async fn announce(pool: &Pool, disk: &Disk, id: MemberId, entry: Entry) -> Result<(), AdminError> {
+async fn publish_from(pool: &Pool, disk: &Disk, id: MemberId, entry: Entry) -> Result<(), AdminError> {
     publish(pool, &disk.link, id, &entry).await.map_err(|lost| disk.unreachable(lost))?;
     publish_all(pool, id, entry).await;
     Ok(())

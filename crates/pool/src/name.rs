@@ -7,7 +7,10 @@
 use std::fmt;
 use std::str::FromStr;
 
-use crate::{Pool, PoolError};
+use futures_util::future::try_join_all;
+
+use crate::records::{SUPERBLOCK_BYTES, Superblock};
+use crate::{AdminError, Lane, Pool, PoolError};
 
 pub(crate) const NAME_BYTES: usize = 64;
 
@@ -87,8 +90,38 @@ impl Pool {
     }
 
     /// Running nodes go on. True if any member had another name.
-    pub async fn rename(&self, name: PoolName) -> Result<bool, PoolError> {
-        self.revise_superblocks(|| self.0.naming.update(|naming| naming.renamed(name))).await
+    ///
+    /// C35: a swap on the first member decides between two renamings at once, and the loser changes nothing.
+    pub async fn rename(&self, name: PoolName) -> Result<bool, AdminError> {
+        let (known, members) = (self.0.naming.get(), self.members_to_revise().await?);
+        let naming = known.renamed(name);
+        let read = async |member| {
+            let record = self.read(member, Lane::Request, 0, SUPERBLOCK_BYTES).await?;
+            let old = Superblock::decode(&record).map_err(|refusal| self.refused(member, refusal))?;
+            match old.naming.name.filter(|&other| old.naming > known && other != name) {
+                None => Ok((record, old)),
+                Some(other) => Err(AdminError::Invalid(format!(
+                    "another command has renamed the pool {other}; nothing was changed"
+                ))),
+            }
+        };
+        try_join_all(members.iter().map(|&member| read(member))).await?;
+        while let Some(&first) = members.first()
+            && let (record, old) = read(first).await?
+            && old.naming < naming
+        {
+            self.swap(
+                first,
+                Lane::Request,
+                0,
+                SUPERBLOCK_BYTES,
+                &record,
+                Superblock { naming, ..old }.encode(),
+            )
+            .await?;
+        }
+        self.0.naming.update(|known| known.max(naming));
+        Ok(self.revise_superblocks(&members).await? || naming != known)
     }
 
     /// For a pool that has just been opened by `addresses`.

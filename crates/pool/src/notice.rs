@@ -1,6 +1,7 @@
 //! The word by which operators' commands speak to running workers. Each keeper has one.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use crate::layout::NOTICE_BYTES;
 use crate::member::Member;
 use crate::orders::StoredOrders;
-use crate::{MemberId, Pool};
+use crate::{AdminError, MemberId, Pool};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 /// Workers go on repairing for this long after they have seen a request. They look twice a second.
@@ -29,7 +30,7 @@ const MAJORITY_PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) struct Notice {
     stamp: U128,
     directory_change: U64,
-    /// It is odd if the pool is to be evened out too.
+    /// It is odd if the pool is to be evened out too. Only the low half is random: see [`Notice::owed`].
     repair_request: U64,
     /// Except this, which each run of `repair` raises.
     reading_request: U64,
@@ -38,7 +39,20 @@ pub(crate) struct Notice {
 
 const _: () = assert!(size_of::<Notice>() == NOTICE_BYTES as usize);
 
+/// Earlier releases leave random bits in its place.
+const OWED_MARK: u64 = 0x0E_D5A7;
+
 impl Notice {
+    /// C32: the 256ths of the pool that the open repair has yet to fill: `mark 24 | share 8 | the request 32`.
+    fn owed(&self) -> u8 {
+        let (high, is_open) = (self.repair_request.get() >> 32, self.orders.get().open_repair().is_some());
+        if is_open && high >> 8 == OWED_MARK { high as u8 } else { 0 }
+    }
+
+    fn set_request(&mut self, owed: u8, request: u32) {
+        self.repair_request = ((OWED_MARK << 8 | u64::from(owed)) << 32 | u64::from(request)).into();
+    }
+
     /// A notice has no checksum, and whatever is found there must leave room to count on.
     fn reading_request(&self) -> u64 {
         Some(self.reading_request.get()).filter(|&number| number <= u32::MAX.into()).unwrap_or(0)
@@ -58,10 +72,33 @@ impl Pool {
         self.0.is_evening_asked.get() && self.is_repair_wanted()
     }
 
-    /// To be called again and again, for as long as owners are to go on.
-    pub async fn ask_for_repair(&self, reading: u64, evens_out: bool) {
+    /// C32: the share of the active members' segments that a repair has yet to fill.
+    #[inline]
+    pub fn owed_share(&self) -> f32 {
+        f32::from(self.0.owed.get()) / 256.0
+    }
+
+    fn as_owed(&self, bytes: u64) -> u8 {
+        let active = self.members().into_iter().filter(|&member| self.is_active(member));
+        let segments: u64 = active.map(|member| u64::from(self.segment_count(member))).sum();
+        let all = (segments * u64::from(self.layout().segment_bytes)).max(1);
+        bytes.saturating_mul(256).div_ceil(all).try_into().unwrap_or(u8::MAX)
+    }
+
+    /// Orders a repair that is about to owe so many bytes.
+    pub async fn hold_room(&self, bytes: u64) -> Result<(), AdminError> {
+        self.order_repair().await?;
+        let owed = self.as_owed(bytes);
+        self.post(|notice, _| notice.set_request(owed, notice.repair_request.get() as u32)).await;
+        Ok(())
+    }
+
+    /// To be called again and again, for as long as owners are to go on. What is owed is brought within `owed_bytes`.
+    pub async fn ask_for_repair(&self, reading: u64, evens_out: bool, owed_bytes: RangeInclusive<u64>) {
+        let [least, most] = [*owed_bytes.start(), *owed_bytes.end()].map(|bytes| self.as_owed(bytes));
         let ask = |notice: &mut Notice, number: U64| {
-            notice.repair_request = (number.get() << 1 | u64::from(evens_out)).into();
+            let request = (number.get() as u32) << 1 | u32::from(evens_out);
+            notice.set_request(notice.owed().clamp(least, most), request);
             notice.reading_request = notice.reading_request().max(reading).max(self.reading_request()).into();
         };
         join(self.post(ask), sleep(REQUEST_INTERVAL)).await;
@@ -93,7 +130,7 @@ impl Pool {
     }
 
     /// Waits long for a majority, and briefly for the rest.
-    async fn ask_keepers<'a, T>(
+    pub(crate) async fn ask_keepers<'a, T>(
         &self,
         keepers: &'a [Rc<Member>],
         ask: impl AsyncFn(&'a Rc<Member>) -> Option<T>,
@@ -136,7 +173,8 @@ impl Pool {
             if before.is_none_or(|before| before.directory_change != notice.directory_change) {
                 self.read_directory(&link).await.ok()?;
             }
-            if before.is_some_and(|before| before.repair_request != notice.repair_request) {
+            let request = |notice: &Notice| notice.repair_request.get() as u32;
+            if before.is_some_and(|before| request(before) != request(&notice)) {
                 self.0.is_evening_asked.set(notice.repair_request.get() % 2 == 1);
                 self.0.repair_wanted_until.set(Some(now() + REQUEST_LIFE));
                 self.0.reading_request.update(|known| known.max(notice.reading_request()));
@@ -146,6 +184,10 @@ impl Pool {
         let keepers = self.keepers();
         let read = join_all(keepers.iter().map(|keeper| timeout(PATIENCE, check(keeper)))).await;
         *last = read.into_iter().flatten().flatten().collect();
+        // One keeper may have missed the repair's end, so it takes two.
+        let mut owed = Vec::from_iter(last.values().map(Notice::owed));
+        owed.sort_unstable();
+        self.0.owed.set(owed.into_iter().nth_back(1).unwrap_or(0));
         // A keeper that is new, or was away, has an earlier number.
         if let Some(request) =
             last.values().map(Notice::reading_request).max().filter(|_| self.is_repair_wanted())

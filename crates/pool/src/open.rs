@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use tenure_host::{sleep, spawn, timeout};
+use tenure_host::{last_resolved, sleep, spawn, timeout};
 use tenure_verbs::{ConnectError, Secrets};
 
 use crate::directory::follow_directory;
 use crate::disk::{Disk, may_pass};
+use crate::fork::watch_former_addresses;
 use crate::pool::WeakPool;
 use crate::records::Superblock;
 use crate::witness::UNSECONDED;
@@ -68,7 +69,9 @@ impl Pool {
         if members(&found).next().is_none() {
             return Err(explain_absence(addresses, &found));
         }
-        Ok(Pool::latest_of(&found, layout, secrets).await?.started(addresses, &found).await)
+        let pool = Pool::latest_of(&found, layout, secrets).await?;
+        pool.keep_to_one_side();
+        pool.started(addresses, &found).await
     }
 
     async fn try_open(
@@ -103,24 +106,78 @@ impl Pool {
             }
         }
         pool.0.belief.is_for_serving.set(is_for_serving);
-        Ok(pool.started(addresses, &found).await)
+        if is_for_serving {
+            pool.keep_to_one_side();
+        }
+        pool.started(addresses, &found).await
     }
 
-    async fn started(self, addresses: &[impl AsRef<str>], found: &[Answer]) -> Pool {
-        let consider = async |(address, disk): (&str, &Answer)| {
-            let is_listed = self.directory().values().any(|entry| entry.address == address);
-            let is_known = match disk {
-                Ok(disk) => self.consider_address(disk).await,
-                Err(_) => false,
-            };
-            if !is_known && !is_listed {
-                spawn(identify_straggler(self.downgrade(), address.to_owned()));
-            }
+    /// C43: for a migration, which uses disks of any format as it finds them. It names whatever else is wrong by itself.
+    pub async fn insist_on_one_side_at(
+        addresses: &[impl AsRef<str>],
+        secrets: &Secrets,
+        declared: Option<MemberId>,
+    ) -> Result<(), PoolError> {
+        let found = join_all(addresses.iter().map(|address| Disk::find(address.as_ref(), secrets))).await;
+        let layout_on = |disk: &Disk| Some(disk.superblock_of_any_format().ok()?.0.layout);
+        let Some(layout) = found.iter().flatten().filter_map(layout_on).max_by_key(|layout| layout.copies)
+        else {
+            return Ok(());
         };
-        join_all(addresses.iter().map(AsRef::as_ref).zip(found).map(consider)).await;
+        // With one copy, any two members count as a pool of their own.
+        let pool = Pool::of_any_format(Layout { copies: 1, ring: layout.founders, ..layout }, secrets);
+        let own = found
+            .iter()
+            .flatten()
+            .filter(|disk| layout_on(disk).is_some_and(|it| it.pool_id == layout.pool_id));
+        join_all(own.map(|disk| pool.read_directory(&disk.link))).await;
+        declared.inspect(|&member| pool.declare(member));
+        pool.consider_given(addresses, &found).await;
+        pool.insist_on_one_side().await
+    }
+
+    async fn consider_given(&self, addresses: &[impl AsRef<str>], found: &[Answer]) {
+        let given = Vec::from_iter(addresses.iter().map(AsRef::as_ref));
+        let is_member = async |disk: &Answer| match disk {
+            Ok(disk) => self.consider_address(disk).await,
+            Err(_) => false,
+        };
+        let are_members = join_all(found[..given.len()].iter().map(is_member)).await;
+        let directory = self.directory();
+        let is_listed = |address: &str| directory.values().any(|entry| entry.address == address);
+        let unexplained =
+            given.iter().zip(are_members).filter(|(it, is_member)| !is_member && !is_listed(it));
+        self.0.unexplained_addresses.replace(unexplained.map(|(&address, _)| address.into()).collect());
+        for member in self.0.members.borrow().values() {
+            member.first_address.replace(Some(member.address()));
+            member.was_unnamed.set(!given.contains(&&*member.address()));
+        }
+    }
+
+    /// C41: another name for a recorded address leads to no copy.
+    fn explain_by_name(&self, given: &str) {
+        let Some(place) = last_resolved(given) else { return };
+        if self.directory().values().any(|entry| last_resolved(&entry.address) == Some(place)) {
+            self.explain(given);
+        }
+    }
+
+    fn explain(&self, given: &str) {
+        self.0.unexplained_addresses.borrow_mut().retain(|other| other != given);
+    }
+
+    async fn started(self, addresses: &[impl AsRef<str>], found: &[Answer]) -> Result<Pool, PoolError> {
+        self.consider_given(addresses, found).await;
+        let stragglers = self.0.unexplained_addresses.borrow().clone();
+        stragglers.iter().for_each(|address| self.explain_by_name(address));
+        self.insist_on_named_moves().await?;
+        for address in stragglers {
+            spawn(identify_straggler(self.downgrade(), address));
+        }
         spawn(follow_directory(self.downgrade()));
+        spawn(watch_former_addresses(self.downgrade()));
         self.start_witnessing();
-        self
+        Ok(self)
     }
 
     /// By the disks that have come furthest, of the pool that `layout` is or was of.
@@ -221,12 +278,11 @@ async fn identify_straggler(weak: WeakPool, address: String) {
     loop {
         sleep(STRAGGLER_RETRY).await;
         let Some(pool) = weak.upgrade() else { return };
+        pool.explain_by_name(&address);
         if let Ok(disk) = Disk::find(&address, &pool.0.secrets).await
             && pool.consider_address(&disk).await
         {
-            // The links that were made while it was silent may lead to a copy of the pool.
-            _ = pool.insist_on_one_pool().await;
-            return;
+            return pool.explain(&address);
         }
     }
 }

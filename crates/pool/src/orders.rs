@@ -1,6 +1,8 @@
 //! C20: what an operator has asked for that outlasts the command. Each keeper's [notice](crate::notice) has a copy, and
 //! every field only rises, so copies merge in any order.
 
+mod ledger;
+
 use std::time::Duration;
 
 use zerocopy::little_endian::{U32, U64};
@@ -40,6 +42,8 @@ impl StoredOrders {
 }
 
 impl Orders {
+    pub const OUT_OF_REACH: &str = "no repair can go on: too few of the memory nodes that keep orders answer";
+
     /// The number of the repair that has yet to end. A reading of that number or more began after it was ordered.
     pub fn open_repair(&self) -> Option<u64> {
         (self.begun > self.ended).then_some(self.begun.into())

@@ -1,6 +1,6 @@
 //! One worker's handle on the pool.
 
-use std::cell::{Cell, RefCell, RefMut};
+use std::cell::{Cell, OnceCell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::rc::{Rc, Weak};
@@ -11,6 +11,7 @@ use bytes::Bytes;
 use tenure_host::{Instant, Signal};
 use tenure_verbs::{Link, Secrets, Traffic};
 
+use crate::fork::ForkNews;
 use crate::member::Member;
 use crate::name::Naming;
 use crate::placement::Placement;
@@ -47,6 +48,10 @@ pub(crate) struct Shared {
     pub placement: RefCell<Option<Placement>>,
     pub members: RefCell<BTreeMap<MemberId, Rc<Member>>>,
     pub directory_changes: Cell<u64>,
+    /// The given addresses that the directory lacks, and at which no member has answered.
+    pub unexplained_addresses: RefCell<Vec<String>>,
+    pub keeps_to_one_side: Cell<bool>,
+    pub fork_news: OnceCell<ForkNews>,
     pub secrets: Secrets,
     /// Only a migration uses disks whatever their superblocks say, and before they have seats.
     pub takes_any_format: Cell<bool>,
@@ -60,6 +65,8 @@ pub(crate) struct Shared {
     pub usual_sync: Cell<Option<Duration>>,
     pub repair_wanted_until: Cell<Option<Instant>>,
     pub reading_request: Cell<u64>,
+    /// As the notices have it (C32).
+    pub owed: Cell<u8>,
     /// Of this worker's zone, if it has been told that.
     pub own_domain: Cell<Option<u32>>,
     pub is_evening_asked: Cell<bool>,
@@ -84,6 +91,9 @@ impl Pool {
             placement: RefCell::default(),
             members: RefCell::default(),
             directory_changes: Cell::default(),
+            unexplained_addresses: RefCell::default(),
+            keeps_to_one_side: Cell::default(),
+            fork_news: OnceCell::new(),
             secrets: secrets.clone(),
             takes_any_format: Cell::default(),
             traffic: Rc::default(),
@@ -94,6 +104,7 @@ impl Pool {
             usual_sync: Cell::default(),
             repair_wanted_until: Cell::default(),
             reading_request: Cell::default(),
+            owed: Cell::default(),
             own_domain: Cell::default(),
             is_evening_asked: Cell::default(),
         }))

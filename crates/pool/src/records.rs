@@ -231,17 +231,58 @@ pub(crate) struct Entry {
     pub disk: u128,
     pub size: u64,
     pub address: String,
+    pub former_addresses: FormerAddresses,
     /// A hash of its zone's name, or else of its first host's. It orders the ring, and so never changes.
     pub domain: u32,
     /// Formats before 4 hashed a zone's name as it was typed, with any spaces and capitals.
     pub has_plain_zone: bool,
     /// C24: it was the standing order that gave it up, and no loss has been accepted since.
     pub may_return: bool,
+    /// C26: `move-memory` has changed its address, now or earlier.
+    pub has_moved: bool,
+    /// C34: it was put in by a command that reached the others by unproven aliases, and so is of their pool.
+    pub is_beside_aliases: bool,
     /// C23: how often seats had been dealt when it departed. Until then, at most how often they have been.
     pub deals: u16,
     pub arrival: Arrival,
     /// Set when it begins to leave, or is lost and not replaced.
     pub departure: Option<Departure>,
+}
+
+/// C41: a Bloom filter of where a member was before each move or new disk. It is empty if an earlier release wrote the entry,
+/// or the address leaves no room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FormerAddresses(u64);
+
+impl FormerAddresses {
+    /// In the address's padding.
+    const OFFSET: usize = ADDRESS_LIMIT - size_of::<FormerAddresses>();
+
+    /// As it is spelt, and as it resolves.
+    fn bits_of(address: &str) -> impl Iterator<Item = u64> {
+        let resolved = tenure_host::last_resolved(address).map(|place| place.to_string());
+        resolved.into_iter().chain([address.to_lowercase()]).map(|spelling| {
+            checksum(spelling.as_bytes()).to_le_bytes().iter().fold(0, |bits, byte| bits | 1 << (byte % 64))
+        })
+    }
+}
+
+impl Entry {
+    /// For the entry that follows this one.
+    pub fn addresses_so_far(&self) -> FormerAddresses {
+        FormerAddresses(
+            FormerAddresses::bits_of(&self.address).fold(self.former_bits(), |all, bits| all | bits),
+        )
+    }
+
+    pub fn may_have_had_a_disk_at(&self, address: &str) -> bool {
+        self.incarnation > 0 && FormerAddresses::bits_of(address).any(|bits| bits & !self.former_bits() == 0)
+    }
+
+    /// A disk of which there is no record may have been anywhere.
+    fn former_bits(&self) -> u64 {
+        if self.incarnation > 0 && self.former_addresses.0 == 0 { u64::MAX } else { self.former_addresses.0 }
+    }
 }
 
 impl Ord for Entry {
@@ -250,7 +291,18 @@ impl Ord for Entry {
         let rank = |it: &Entry| {
             (it.incarnation, it.stage == Stage::Lost, it.returns, it.stage, it.deals, it.revision)
         };
-        let rest = |it: &Entry| (it.domain, it.has_plain_zone, it.may_return, it.arrival, it.departure);
+        let rest = |it: &Entry| {
+            (
+                it.domain,
+                it.has_plain_zone,
+                it.may_return,
+                it.has_moved,
+                it.is_beside_aliases,
+                it.arrival,
+                it.departure,
+                it.former_addresses,
+            )
+        };
         let [own, others] = [self, other].map(|it| (rank(it), it.disk, it.size, &it.address, rest(it)));
         own.cmp(&others)
     }
@@ -304,7 +356,7 @@ struct StoredEntry {
     incarnation: U32,
     revision: U32,
     stage: u8,
-    /// From the lowest bit: `has_plain_zone`, `may_return`.
+    /// From the lowest bit: `has_plain_zone`, `may_return`, `has_moved`, `is_beside_aliases`.
     flags: u8,
     address_length: U16,
     address: [u8; ADDRESS_LIMIT],
@@ -320,6 +372,7 @@ struct StoredEntry {
 impl Entry {
     pub fn encode(&self) -> Bytes {
         let mut address = [0; ADDRESS_LIMIT];
+        address[FormerAddresses::OFFSET..].copy_from_slice(&self.former_addresses.0.to_le_bytes());
         address[..self.address.len()].copy_from_slice(self.address.as_bytes());
         let stored = StoredEntry {
             disk: self.disk.into(),
@@ -327,7 +380,10 @@ impl Entry {
             incarnation: self.incarnation.into(),
             revision: self.revision.into(),
             stage: self.stage as u8,
-            flags: u8::from(self.has_plain_zone) | u8::from(self.may_return) << 1,
+            flags: u8::from(self.has_plain_zone)
+                | u8::from(self.may_return) << 1
+                | u8::from(self.has_moved) << 2
+                | u8::from(self.is_beside_aliases) << 3,
             address_length: (self.address.len() as u16).into(),
             address,
             domain: self.domain.into(),
@@ -343,6 +399,7 @@ impl Entry {
 
     pub fn decode(record: &[u8]) -> Option<Entry> {
         let stored: StoredEntry = unseal(record)?;
+        let (address, padding) = stored.address.split_at_checked(stored.address_length.get().into())?;
         Some(Entry {
             incarnation: stored.incarnation.get(),
             returns: stored.returns.get(),
@@ -350,10 +407,13 @@ impl Entry {
             stage: *STAGES.get(usize::from(stored.stage))?,
             disk: stored.disk.get(),
             size: stored.size.get(),
-            address: str::from_utf8(stored.address.get(..stored.address_length.get().into())?).ok()?.into(),
+            address: str::from_utf8(address).ok()?.into(),
+            former_addresses: FormerAddresses(padding.last_chunk().copied().map_or(0, u64::from_le_bytes)),
             domain: stored.domain.get(),
             has_plain_zone: stored.flags & 1 != 0,
             may_return: stored.flags & 2 != 0,
+            has_moved: stored.flags & 4 != 0,
+            is_beside_aliases: stored.flags & 8 != 0,
             deals: stored.deals.get(),
             arrival: Arrival {
                 departures: stored.arrival_departures.get(),
@@ -460,9 +520,12 @@ impl Entry {
             disk: 0,
             size: 0,
             address: String::new(),
+            former_addresses: FormerAddresses::default(),
             domain: 0,
             has_plain_zone: false,
             may_return: false,
+            has_moved: false,
+            is_beside_aliases: false,
             deals: 0,
             arrival: Arrival::default(),
             departure: None,

@@ -6,16 +6,20 @@
 
 use std::cmp::Reverse;
 use std::fmt::Display;
+use std::ops::Range;
 
 use tenure_host::timeout;
 use tenure_verbs::{SUMMONS, Secrets};
 
 use crate::departure::format_as;
 use crate::disk::Disk;
-use crate::membership::{PATIENCE, add_disk, announce, copy_directory, publish_all, revised};
-use crate::order::decide;
+use crate::membership::{
+    PATIENCE, add_disk, announce, copy_directory, decide_and_publish, publish_all, revised,
+};
+use crate::order::{Change, decide};
 use crate::placement::{History, Placement};
 use crate::records::{ENTRY_BYTES, Entry, SUPERBLOCK_BYTES, Stage, Superblock, fresh_stamp, restamped};
+use crate::seat_table::decode_index;
 use crate::{AdminError, MemberId, Pool};
 
 /// What answers where a member was that may return.
@@ -39,10 +43,25 @@ impl Pool {
         awaited
     }
 
+    /// Whether it was the standing order that gave the member up, so that it may yet be asked to erase its disk.
+    pub fn may_return(&self, member: MemberId) -> bool {
+        self.member(member).is_ok_and(|member| member.is_lost() && member.entry.borrow().may_return)
+    }
+
+    /// Decides that it never will be.
+    pub async fn leave_alone(&self, member: MemberId) -> Result<(), AdminError> {
+        decide_and_publish(self, None, async || Ok(self.without_return(member))).await
+    }
+
+    pub(crate) fn without_return(&self, id: MemberId) -> Option<Change> {
+        let entry = self.directory().remove(&id).filter(|entry| entry.may_return)?;
+        Some((id, Entry { may_return: false, revision: entry.revision + 1, ..entry }))
+    }
+
     /// Before a loss is accepted. The pool will look sound again, though their disks may have what it has forgotten.
     pub(crate) async fn stop_awaiting(&self) {
-        for (id, entry) in self.directory().into_iter().filter(|(_, entry)| entry.may_return) {
-            publish_all(self, id, Entry { may_return: false, revision: entry.revision + 1, ..entry }).await;
+        for (id, entry) in self.directory().into_keys().filter_map(|id| self.without_return(id)) {
+            publish_all(self, id, entry).await;
         }
     }
 
@@ -72,11 +91,16 @@ pub struct Summoned {
 }
 
 impl Summoned {
-    /// `records` start with the disk's superblock and directory.
-    pub async fn ask_own_members(records: &[u8], secrets: &Secrets) -> Result<Summoned, AdminError> {
-        let (superblock, directory) = records.split_at(records.len().min(SUPERBLOCK_BYTES as usize));
-        let own =
-            Superblock::decode(superblock).map_err(|refusal| AdminError::Invalid(refusal.to_string()))?;
+    /// `array` reads the node's own disk, as far as that has been loaded.
+    pub async fn ask_own_members(
+        array: impl Fn(Range<usize>) -> Option<Vec<u8>>,
+        secrets: &Secrets,
+    ) -> Result<Summoned, AdminError> {
+        let read = |range| array(range).ok_or_else(Summoned::still_loading);
+        let own = Superblock::decode(&read(0..SUPERBLOCK_BYTES as usize)?)
+            .map_err(|refusal| AdminError::Invalid(refusal.to_string()))?;
+        let words = own.layout.directory();
+        let directory = read(words.address as usize..words.at(words.count) as usize)?;
         let entries = (0..own.layout.member_limit as u16).zip(directory.chunks(ENTRY_BYTES as usize));
         let others = entries.filter(|&(id, _)| id != own.member.0).filter_map(|(_, it)| Entry::decode(it));
         let addresses = Vec::from_iter(others.filter(|it| it.stage != Stage::Lost).map(|it| it.address));
@@ -92,6 +116,24 @@ impl Summoned {
                 "the memory nodes that it knows do not ask for that. Is a copy of this pool running?".into(),
             )),
         }
+    }
+
+    pub fn still_loading() -> AdminError {
+        AdminError::Invalid("it is still being loaded".into())
+    }
+
+    pub fn member(&self) -> MemberId {
+        self.own.member
+    }
+
+    pub fn seat_pages(
+        &self,
+        array: impl Fn(Range<usize>) -> Option<Vec<u8>>,
+    ) -> Result<Vec<u32>, AdminError> {
+        let (start, length) =
+            (self.own.layout.seat_index_address() as usize, self.own.layout.seat_index_bytes());
+        let index = array(start..start + length as usize).ok_or_else(Summoned::still_loading)?;
+        decode_index(&index).ok_or_else(|| AdminError::Invalid("the index of its seats is damaged".into()))
     }
 
     pub fn has_served(&self) -> bool {
@@ -114,7 +156,7 @@ impl Returner {
     }
 
     pub async fn summon(self) -> Result<(), AdminError> {
-        summon(&self.disk).await
+        self.disk.unless_it_hangs(async |disk| summon(&disk).await).await
     }
 
     /// It gets its own number and seats again, if that moves no two seats of a partition. Otherwise it is added like any other.
@@ -124,7 +166,17 @@ impl Returner {
         are_seats_placed: impl AsyncFn() -> bool,
         format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
     ) -> Result<MemberId, AdminError> {
-        let Returner { member: id, entry: lost, disk } = self;
+        let admit = async |_| self.format_and_enter(pool, are_seats_placed, format_member).await;
+        self.disk.clone().unless_it_hangs(admit).await
+    }
+
+    async fn format_and_enter<Failure: Display>(
+        &self,
+        pool: &Pool,
+        are_seats_placed: impl AsyncFn() -> bool,
+        format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
+    ) -> Result<MemberId, AdminError> {
+        let (id, lost, disk) = (self.member, self.entry.clone(), self.disk.clone());
         let entry = Entry {
             incarnation: lost.incarnation + 1,
             disk: disk.identity(),

@@ -35,11 +35,14 @@ impl Layout {
 
     /// `None` if it is damaged.
     pub(crate) async fn read_seat_index(&self, link: &Link) -> Result<Option<Vec<u32>>, LinkLost> {
-        let record = link.read(self.seat_index_address(), self.seat_index_bytes()).await?;
-        let (sealed, sum) = record.split_last_chunk().expect("it ends in a checksum");
-        let pages = sealed[STAMP_BYTES as usize..].as_chunks().0.iter().copied().map(u32::from_le_bytes);
-        Ok((checksum(sealed) == u64::from_le_bytes(*sum)).then(|| pages.collect()))
+        Ok(decode_index(&link.read(self.seat_index_address(), self.seat_index_bytes()).await?))
     }
+}
+
+pub(crate) fn decode_index(record: &[u8]) -> Option<Vec<u32>> {
+    let (sealed, sum) = record.split_last_chunk().expect("it ends in a checksum");
+    let pages = sealed[STAMP_BYTES as usize..].as_chunks().0.iter().copied().map(u32::from_le_bytes);
+    (checksum(sealed) == u64::from_le_bytes(*sum)).then(|| pages.collect())
 }
 
 /// `stamp | each page's segment 4 | checksum 8`

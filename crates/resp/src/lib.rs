@@ -18,5 +18,5 @@ pub use integer::parse_integer;
 pub use parser::{Limits, MAX_LINE_BYTES, Outlook, ParseError, Parser, split_get};
 pub use reply::{Protocol, Reply};
 pub use request::{Request, write_request};
-pub use slot::{SLOT_COUNT, key_slot};
+pub use slot::{SLOT_COUNT, key_slot, tag_of};
 pub use value::{ReplyParser, Value};

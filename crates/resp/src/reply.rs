@@ -23,8 +23,8 @@ impl<'a> Reply<'a> {
         Reply { output, protocol }
     }
 
-    #[inline]
     /// Whether what has been written begins with an error.
+    #[inline]
     pub fn is_error(&self) -> bool {
         self.output.starts_with(b"-")
     }

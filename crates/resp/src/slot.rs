@@ -1,3 +1,5 @@
+use std::sync::LazyLock;
+
 use crc::{CRC_16_XMODEM, Crc};
 use memchr::memchr;
 
@@ -35,6 +37,18 @@ pub fn key_slot(key: &[u8]) -> u16 {
     (if braces & ONES << 7 == 0 { sum } else { sum_of_tag(key).unwrap_or(sum) }) % SLOT_COUNT
 }
 
+/// The least number that, as a hash tag, puts a key in this slot.
+pub fn tag_of(slot: u16) -> u32 {
+    static TAGS: LazyLock<Vec<Option<u32>>> = LazyLock::new(|| {
+        let mut tags = vec![None; SLOT_COUNT.into()];
+        for tag in 0..110_000 {
+            tags[usize::from(key_slot(itoa::Buffer::new().format(tag).as_bytes()))].get_or_insert(tag);
+        }
+        tags
+    });
+    TAGS[usize::from(slot)].expect("those numbers reach every slot")
+}
+
 #[inline(never)]
 fn sum_of_tag(key: &[u8]) -> Option<u16> {
     let rest = &key[memchr(b'{', key)? + 1..];
@@ -44,6 +58,13 @@ fn sum_of_tag(key: &[u8]) -> Option<u16> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_slot_has_a_tag() {
+        for slot in 0..super::SLOT_COUNT {
+            assert_eq!(key_slot(super::tag_of(slot).to_string().as_bytes()), slot);
+        }
+    }
 
     #[test]
     fn slots_follow_the_first_tag() {

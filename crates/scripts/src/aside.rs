@@ -2,6 +2,7 @@
 //!
 //! They never end, because C code on a script's stack may keep the address of a thread's local variable.
 
+use std::os::unix::thread::JoinHandleExt;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
@@ -12,18 +13,35 @@ const MOST_AT_ONCE: usize = 4;
 /// A script crosses over twice for each command, and waking a thread takes far longer than most commands.
 const SPIN: Duration = Duration::from_micros(50);
 
-type Task = (Box<dyn FnOnce() + Send>, Arc<()>);
+type Task = Box<dyn FnOnce() + Send>;
 
-static IDLE: Mutex<Vec<Sender<Task>>> = Mutex::new(Vec::new());
+static IDLE: Mutex<Vec<(Sender<Task>, ThreadClock)>> = Mutex::new(Vec::new());
 
 thread_local! {
     /// Each of this worker's tasks has a clone.
     static BUSY: Arc<()> = Arc::new(());
 }
 
+/// Tells how long one of these threads has had a processor.
+#[derive(Clone, Copy)]
+pub(crate) struct ThreadClock(libc::pthread_t);
+
+impl ThreadClock {
+    pub fn read(self) -> Duration {
+        let (mut clock, mut time) = (0, libc::timespec::default());
+        // SAFETY: the thread never ends, and the pointers are to local variables.
+        let failure = unsafe {
+            libc::pthread_getcpuclockid(self.0, &mut clock) | libc::clock_gettime(clock, &mut time)
+        };
+        assert_eq!(failure, 0, "a living thread has a clock");
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+}
+
 /// A thread that waits for one task.
 pub(crate) struct Aside {
     tasks: Sender<Task>,
+    pub clock: ThreadClock,
     place: Arc<()>,
 }
 
@@ -33,11 +51,19 @@ impl Aside {
         let place =
             BUSY.try_with(|busy| (Arc::strong_count(busy) <= MOST_AT_ONCE).then(|| busy.clone())).ok()??;
         let idle = idle().pop();
-        Some(Aside { tasks: idle.or_else(start)?, place })
+        let (tasks, clock) = idle.or_else(start)?;
+        Some(Aside { tasks, clock, place })
     }
 
     pub fn run(self, task: impl FnOnce() + Send + 'static) {
-        self.tasks.send((Box::new(task), self.place)).expect("the thread never ends");
+        let Aside { tasks, clock, place } = self;
+        let own = tasks.clone();
+        let task = move || {
+            task();
+            idle().push((own, clock));
+            drop(place);
+        };
+        tasks.send(Box::new(task)).expect("the thread never ends");
     }
 }
 
@@ -47,18 +73,20 @@ pub(crate) fn spin_for<T>(receiver: &Receiver<T>) -> Option<T> {
     std::iter::repeat(()).take_while(|()| began.elapsed() < SPIN).find_map(|()| receiver.try_recv().ok())
 }
 
-fn start() -> Option<Sender<Task>> {
+fn start() -> Option<(Sender<Task>, ThreadClock)> {
     let (sender, tasks) = channel::<Task>();
-    let own = sender.clone();
     let serve = move || {
-        while let Some((task, _place)) = spin_for(&tasks).or_else(|| tasks.recv().ok()) {
+        while let Some(task) = spin_for(&tasks).or_else(|| tasks.recv().ok()) {
             task();
-            idle().push(own.clone());
         }
     };
-    thread::Builder::new().name("script".into()).spawn(serve).ok().map(|_| sender)
+    thread::Builder::new()
+        .name("script".into())
+        .spawn(serve)
+        .ok()
+        .map(|thread| (sender, ThreadClock(thread.into_pthread_t())))
 }
 
-fn idle() -> MutexGuard<'static, Vec<Sender<Task>>> {
+fn idle() -> MutexGuard<'static, Vec<(Sender<Task>, ThreadClock)>> {
     IDLE.lock().expect("no thread panics with it")
 }

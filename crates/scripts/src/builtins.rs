@@ -33,6 +33,7 @@ pub(crate) fn create(lua: &Lua) -> Result<Table> {
         caught: caught,
         as_builtin: |lua, function| wrap(lua, function, call_wrapped),
         as_insert: |lua, function| wrap(lua, function, append_or_call_wrapped),
+        as_viewer: as_viewer,
         as_variadic: |lua, function| wrap(lua, function, metered::call_on_many),
         as_format: |lua, function| wrap(lua, function, metered::call_format),
         as_shift: |lua, function| wrap(lua, function, metered::call_shift),
@@ -70,7 +71,7 @@ pub(crate) fn create(lua: &Lua) -> Result<Table> {
         },
         random: |_, ()| Ok(random()),
         seed: |_, seed: f64| {
-            with_context(|context| context.random_state.set(seed.to_bits()));
+            with_context(|context| context.random_state.set(u64::from(seed as i64 as u32) << 16 | 0x330e));
             Ok(())
         },
         bits: |_, (operator, left, right): (u8, f64, f64)| Ok(bits(operator, left, right)),
@@ -124,10 +125,11 @@ pub(crate) fn call_back(lua: &Lua, function: &Function, arguments: MultiValue) -
 
 /// Turns a caught error into what the script may see of it, or raises it again if the script must end.
 fn caught(lua: &Lua, error: Value) -> Result<Value> {
+    // Lua's own error is only a text, which a script can raise too.
+    let was_refused = with_context(|context| context.heap.take_refusal());
     let is_out_of_memory = match &error {
         Value::Error(error) => matches!(cause_of(error), Error::MemoryError(_)),
-        Value::String(text) => text == "not enough memory",
-        _ => false,
+        _ => was_refused,
     };
     if is_out_of_memory {
         with_context(pause::Context::run_out_of_memory);
@@ -180,12 +182,35 @@ fn wrap(lua: &Lua, function: Function, wrapper: ffi::lua_CFunction) -> Result<Fu
 }
 
 unsafe extern "C-unwind" fn call_wrapped(state: *mut ffi::lua_State) -> c_int {
+    // SAFETY: `wrap` gave it that upvalue.
+    unsafe { call_upvalue(state, 1) }
+}
+
+unsafe fn call_upvalue(state: *mut ffi::lua_State, number: c_int) -> c_int {
     // SAFETY: a C function has room for one more value, and this frame has nothing to drop on an error.
     unsafe {
-        ffi::lua_pushvalue(state, ffi::lua_upvalueindex(1));
+        ffi::lua_pushvalue(state, ffi::lua_upvalueindex(number));
         ffi::lua_insert(state, 1);
         ffi::lua_call(state, ffi::lua_gettop(state) - 1, ffi::LUA_MULTRET);
         ffi::lua_gettop(state)
+    }
+}
+
+/// Of Lua's own `next`, one of its C functions, and what replaces that for a table with a metatable. The first is there
+/// because `pairs` returns the first upvalue of the function that is running.
+fn as_viewer(lua: &Lua, functions: (Function, Function, Function)) -> Result<Function> {
+    // SAFETY: the functions are the only values on the stack, and the closure replaces them.
+    unsafe { lua.exec_raw(functions, |state| ffi::lua_pushcclosure(state, call_viewer, 3)) }
+}
+
+unsafe extern "C-unwind" fn call_viewer(state: *mut ffi::lua_State) -> c_int {
+    // SAFETY: as in `call_upvalue`. The plain function gets the stack that Lua would have given it.
+    unsafe {
+        if ffi::lua_type(state, 1) != ffi::LUA_TTABLE || ffi::lua_getmetatable(state, 1) == 0 {
+            return ffi::lua_tocfunction(state, ffi::lua_upvalueindex(2)).expect("it is Lua's own")(state);
+        }
+        ffi::lua_pop(state, 1);
+        call_upvalue(state, 3)
     }
 }
 
@@ -204,16 +229,13 @@ unsafe extern "C-unwind" fn append_or_call_wrapped(state: *mut ffi::lua_State) -
     }
 }
 
-/// From 0 up to 1, by SplitMix64. C's generator would be shared by all scripts.
+/// From 0 up to 1. It is POSIX's `lrand48`, so that a seed gives the same draws as on Valkey.
 fn random() -> f64 {
-    let mut mixed = with_context(|context| {
-        context.random_state.update(|state| state.wrapping_add(0x9e37_79b9_7f4a_7c15));
+    let state = with_context(|context| {
+        context.random_state.update(|state| state.wrapping_mul(0x5_deec_e66d).wrapping_add(11) % (1 << 48));
         context.random_state.get()
     });
-    for (shift, factor) in [(30, 0xbf58_476d_1ce4_e5b9), (27, 0x94d0_49bb_1331_11eb)] {
-        mixed = (mixed ^ mixed >> shift).wrapping_mul(factor);
-    }
-    (mixed >> 11) as f64 / (1u64 << 53) as f64
+    f64::from((state >> 17) as i32 % i32::MAX) / f64::from(i32::MAX)
 }
 
 /// The operators are numbered as `sandbox.lua` lists them.

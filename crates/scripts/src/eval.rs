@@ -4,6 +4,7 @@ use tenure_commands::{Access, Call, Database};
 use tenure_users::Rights;
 
 use crate::Source;
+use crate::source::Name;
 
 /// An `EVAL` or one of its kin, with the script that it names.
 #[derive(Clone)]
@@ -27,6 +28,11 @@ impl Eval {
 
     pub fn database(&self) -> Database {
         if self.call.key_count() == 0 { Database::MAIN } else { Database::of(self.call.key(0)).0 }
+    }
+
+    /// `None` if it has no script, but an error.
+    pub fn script_name(&self) -> Option<Name> {
+        Some(self.source.as_ref().ok()?.name)
     }
 
     /// Of the request, the script and the rights together.

@@ -3,7 +3,7 @@
 //! A call runs its library's text, which registers the functions, and then the one that it names. So it is a script like any
 //! other: it travels with its text, and keeps nothing for the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -31,14 +31,26 @@ struct Function {
 
 struct Stored {
     source: Arc<Source>,
+    listing: Bytes,
     functions: Vec<Function>,
+    /// For each function, by its name in lower case.
+    only_reads: HashMap<Vec<u8>, bool>,
+}
+
+impl Stored {
+    /// It keeps copies, so as not to keep the whole catalog's bytes.
+    fn new(text: &[u8], listing: &[u8]) -> Option<Stored> {
+        let (source, listing) = (Arc::new(Source::new(text).ok()?), Bytes::copy_from_slice(listing));
+        let functions = parse_listing(&listing)?;
+        let only_reads =
+            |it: &Function| (it.name.to_ascii_lowercase(), it.flags.iter().any(|flag| flag == "no-writes"));
+        Some(Stored { source, listing, only_reads: functions.iter().map(only_reads).collect(), functions })
+    }
 }
 
 #[derive(Default)]
 pub struct Functions {
-    libraries: BTreeMap<Bytes, Stored>,
-    /// By name in lower case: each function's library, and whether it only reads.
-    homes: BTreeMap<Vec<u8>, (Bytes, bool)>,
+    libraries: BTreeMap<Bytes, Arc<Stored>>,
 }
 
 fn parse_listing(listing: &Bytes) -> Option<Vec<Function>> {
@@ -51,27 +63,31 @@ fn parse_listing(listing: &Bytes) -> Option<Vec<Function>> {
 }
 
 impl Functions {
-    pub fn stored_in(fields: &BTreeMap<Bytes, Bytes>) -> Functions {
-        let libraries = BTreeMap::from_iter(fields.iter().filter_map(|(field, text)| {
-            let name = field.slice_ref(field.strip_prefix(TEXT)?);
-            let functions = parse_listing(fields.get(&[LISTING, &name].concat()[..])?)?;
-            Some((name, Stored { source: Arc::new(Source::new(text).ok()?), functions }))
-        }));
-        let mut homes = BTreeMap::new();
-        for (library, stored) in &libraries {
-            for Function { name, flags, .. } in &stored.functions {
-                homes.insert(
-                    name.to_ascii_lowercase(),
-                    (library.clone(), flags.iter().any(|flag| flag == "no-writes")),
-                );
-            }
-        }
-        Functions { libraries, homes }
+    pub fn names_in(fields: &BTreeMap<Bytes, Bytes>) -> impl Iterator<Item = &[u8]> {
+        fields.keys().filter_map(|field| field.strip_prefix(TEXT))
+    }
+
+    /// Adds one library of `fields`. Returns whether that was slow, as it is unless `known` has the same.
+    pub fn take_in(&mut self, name: &[u8], fields: &BTreeMap<Bytes, Bytes>, known: &Functions) -> bool {
+        let [Some(text), Some(listing)] = [TEXT, LISTING].map(|kind| fields.get(&[kind, name].concat()[..]))
+        else {
+            return false;
+        };
+        let same = known.libraries.get(name).filter(|it| it.source.text() == text && it.listing == listing);
+        let stored = same.cloned().or_else(|| Stored::new(text, listing).map(Arc::new));
+        self.libraries.extend(stored.map(|stored| (Bytes::copy_from_slice(name), stored)));
+        same.is_none()
+    }
+
+    /// A function's library, and whether it only reads.
+    fn home_of(&self, function: &[u8]) -> Option<(&Bytes, &bool)> {
+        let function = function.to_ascii_lowercase();
+        self.libraries.iter().find_map(|(name, stored)| Some((name, stored.only_reads.get(&function)?)))
     }
 
     /// For an `FCALL` or an `FCALL_RO`.
     pub fn prepare(&self, mut call: Call) -> Eval {
-        let source = match self.homes.get(&call.request().argument(1).to_ascii_lowercase()) {
+        let source = match self.home_of(call.request().argument(1)) {
             None => Err("ERR Function not found".into()),
             Some((_, false)) if call.command().name == "fcall_ro" => {
                 Err("ERR Can not execute a script with write flag using *_ro command.".into())
@@ -116,9 +132,7 @@ impl Functions {
     ) -> Result<Changes, String> {
         let (functions, exists) =
             (parse_listing(listing).unwrap_or_default(), self.libraries.contains_key(name));
-        let is_taken = |it: &&Function| {
-            self.homes.get(&it.name.to_ascii_lowercase()).is_some_and(|(home, _)| home != name)
-        };
+        let is_taken = |it: &&Function| self.home_of(&it.name).is_some_and(|(home, _)| home != name);
         if exists && !replaces {
             Err(format!("ERR Library '{}' already exists", quote(name)))
         } else if functions.is_empty() {
@@ -146,7 +160,8 @@ impl Functions {
     pub fn list(&self, pattern: &Pattern, with_code: bool, reply: &mut Reply<'_>) {
         let chosen = self.libraries.iter().filter(|(name, _)| pattern.matches(name));
         reply.array(chosen.clone().count());
-        for (name, Stored { source, functions }) in chosen {
+        for (name, stored) in chosen {
+            let Stored { source, functions, .. } = &**stored;
             reply.map(3 + usize::from(with_code));
             [b"library_name", &name[..], b"engine", b"LUA", b"functions"]
                 .iter()
@@ -175,11 +190,38 @@ impl Functions {
         reply.map(1);
         reply.bulk("LUA");
         reply.map(2);
-        for (name, count) in
-            [("libraries_count", self.libraries.len()), ("functions_count", self.homes.len())]
-        {
+        let functions = self.libraries.values().map(|stored| stored.only_reads.len()).sum();
+        for (name, count) in [("libraries_count", self.libraries.len()), ("functions_count", functions)] {
             reply.bulk(name);
             reply.count(count);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_library_that_has_changed_is_taken_in_anew() {
+        let mut known = Functions::default();
+        for (text_of_b, expected) in
+            [("first", [true, true]), ("first", [false, false]), ("next", [false, true])]
+        {
+            let listing = "*1\r\n*3\r\n$1\r\nf\r\n$-1\r\n*0\r\n";
+            let fields = [
+                ("library a", ""),
+                ("functions a", "*0\r\n"),
+                ("library b", text_of_b),
+                ("functions b", listing),
+            ];
+            let fields = fields.map(|(name, value)| (Bytes::from(name), Bytes::from(value))).into();
+            let mut latest = Functions::default();
+            let were_slow = Functions::names_in(&fields).map(|name| latest.take_in(name, &fields, &known));
+            assert_eq!(Vec::from_iter(were_slow), expected);
+            let call = Call::new(Request::from_arguments(&["FCALL", "F", "0"])).unwrap();
+            assert_eq!(latest.prepare(call).source.unwrap().text(), text_of_b.as_bytes());
+            known = latest;
         }
     }
 }

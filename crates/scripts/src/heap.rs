@@ -31,6 +31,7 @@ pub(crate) struct Heap {
     /// Those made since it was attached, less those freed.
     blocks: Cell<usize>,
     large_blocks: Cell<usize>,
+    has_refused: Cell<bool>,
     inner: ffi::lua_Alloc,
     inner_data: *mut c_void,
 }
@@ -45,7 +46,8 @@ impl Heap {
         // SAFETY: the state is alive. All blocks still come from its own allocator, and the caller keeps the heap.
         unsafe {
             let inner = ffi::lua_getallocf(lua.state(), &mut inner_data);
-            let heap = Rc::new(Heap { bytes, blocks: 0.into(), large_blocks: 0.into(), inner, inner_data });
+            let (blocks, large_blocks, has_refused) = Default::default();
+            let heap = Rc::new(Heap { bytes, blocks, large_blocks, has_refused, inner, inner_data });
             ffi::lua_setallocf(lua.state(), allocate, Rc::as_ptr(&heap).cast_mut().cast());
             Ok(heap)
         }
@@ -61,6 +63,16 @@ impl Heap {
     /// With its garbage.
     pub fn bytes(&self) -> usize {
         self.bytes.get()
+    }
+
+    /// Whether an allocation has failed since the last call.
+    pub fn take_refusal(&self) -> bool {
+        self.has_refused.take()
+    }
+
+    fn refuse(&self) -> *mut c_void {
+        self.has_refused.set(true);
+        null_mut()
     }
 
     /// Whether any instruction may take long.
@@ -81,14 +93,14 @@ unsafe extern "C" fn allocate(heap: *mut c_void, block: *mut c_void, old: usize,
     let heap = unsafe { &*heap.cast::<Heap>() };
     if new > old.max(SMALL_BYTES) {
         if new - old > MAX_BYTES.saturating_sub(heap.bytes()) {
-            return null_mut();
+            return heap.refuse();
         }
         let nodes = new / NODE_BYTES;
         let may_be_nodes = block.is_null() && new.is_multiple_of(NODE_BYTES) && nodes.is_power_of_two();
         let is_long = new >= LARGE_BYTES || may_be_nodes && nodes >= MANY_NODES;
         // An ended script gets the rest, since the binding does not expect its stack to fail to grow.
         if !pause::within_step(new / 64, new - old, is_long) && (is_long || may_be_nodes) {
-            return null_mut();
+            return heap.refuse();
         }
     }
     let count = |count: &Cell<usize>, least: usize| {

@@ -55,7 +55,7 @@ pub(crate) struct Context {
     yielder: *const Yielder<Resume, Pause>,
     lua: Lua,
     state: *mut ffi::lua_State,
-    heap: Rc<Heap>,
+    pub heap: Rc<Heap>,
     heap_bytes_before: usize,
     next_collection: Cell<usize>,
     /// Until the next pause.
@@ -77,6 +77,8 @@ pub(crate) fn enter<T>(
     seed: u64,
     script: impl FnOnce() -> T,
 ) -> T {
+    // An earlier script may have left one.
+    heap.take_refusal();
     let context = Context {
         protocol: Protocol::Resp2.into(),
         random_state: seed.into(),

@@ -1,7 +1,9 @@
 //! One execution of a script, which does what the script asks for at each of its [pauses](crate::pause).
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::{Buf, Bytes, BytesMut};
 use tenure_commands::{
@@ -9,7 +11,7 @@ use tenure_commands::{
     Stopped, Update,
 };
 use tenure_resp::{Protocol, Reply, Request, key_slot};
-use tenure_users::Rights;
+use tenure_users::{Check, Denial, Rights};
 
 use crate::Eval;
 use crate::heap::MAX_LIVE_BYTES;
@@ -25,6 +27,8 @@ pub struct Run {
     script: Option<Script>,
     /// What the script held at its last pause.
     held_bytes: usize,
+    /// S91: a command whose check takes several steps.
+    checking: Option<(Check, Call, Protocol)>,
     /// The command that it waits for.
     command: Option<(Call, Protocol)>,
     /// That command's reply so far, or at the end the script's.
@@ -34,9 +38,11 @@ pub struct Run {
     rights: Option<Arc<Rights>>,
     /// Only its first denial is logged.
     was_denied: bool,
+    /// `TIME` stands still within a script.
+    time_us: OnceCell<u64>,
     sequence: Sequence,
-    /// The keyspace's number for each key of that command, as far as they have been found.
-    command_keys: Vec<usize>,
+    /// The keyspace's number for each key of that command, as far as they have been found. S99: an absent one may have none.
+    command_keys: Vec<Option<usize>>,
     numbers: BTreeMap<Bytes, usize>,
 }
 
@@ -71,13 +77,27 @@ impl Run {
         }
         while self.script.is_some() {
             let held_bytes = reply.position() + self.held_bytes;
+            while let Some((mut check, call, protocol)) = self.checking.take() {
+                if let Poll::Ready(verdict) = check.step() {
+                    self.take_checked(eval, keys, Ok(call), verdict, protocol);
+                    break;
+                }
+                self.checking = Some((check, call, protocol));
+                if keys.must_stop(held_bytes) {
+                    return Err(Stopped);
+                }
+            }
             self.number_keys(&eval.call, keys, first)?;
             if let Some((call, protocol)) = &self.command {
                 let keys = &mut ScriptKeys { keys, numbers: &self.command_keys, held_bytes };
                 self.sequence.run(call, keys, 0, &mut Reply::new(&mut self.output, *protocol))?;
                 self.command = None;
             }
-            match self.script.as_mut().and_then(|script| script.resume(&mut self.output)) {
+            match self
+                .script
+                .as_mut()
+                .and_then(|script| script.resume(&mut self.output, |time| keys.charge(time)))
+            {
                 None if keys.must_stop(held_bytes) => return Err(Stopped),
                 None => {}
                 Some(Outcome::Paused(Pause { held_bytes, need, .. })) => {
@@ -121,12 +141,32 @@ impl Run {
         self.is_out_of_memory.then(error)
     }
 
-    /// Makes it the command to run, or answers it at once.
+    /// Makes it the command to check or to run, or answers it at once.
     fn take_on(&mut self, eval: &Eval, keys: &impl Keyspace, request: Request, protocol: Protocol) {
-        let call = Call::new(request).map(|call| call.in_database(eval.database()));
-        if let (Ok(call), Some(rights)) = (&call, &self.rights)
-            && let Err(denial) = rights.check(call, eval.database())
-        {
+        let call = Call::new(request).and_then(|call| call.in_database(eval.database()));
+        let verdict = match (&call, &self.rights) {
+            (Ok(call), Some(rights)) if rights.are_quick_for(std::slice::from_ref(call)) => {
+                rights.check(call, eval.database())
+            }
+            (Ok(call), Some(rights)) => {
+                let check = Check::new(rights.clone(), vec![call.clone()], eval.database());
+                self.checking = Some((check, call.clone(), protocol));
+                return;
+            }
+            _ => Ok(()),
+        };
+        self.take_checked(eval, keys, call, verdict, protocol);
+    }
+
+    fn take_checked(
+        &mut self,
+        eval: &Eval,
+        keys: &impl Keyspace,
+        call: Result<Call, Rejection>,
+        verdict: Result<(), Denial>,
+        protocol: Protocol,
+    ) {
+        if let (Err(denial), Some(rights)) = (verdict, &self.rights) {
             if !std::mem::replace(&mut self.was_denied, true) {
                 keys.messenger().inspect(|messenger| messenger.pass_back(denial.to_message()));
             }
@@ -147,6 +187,7 @@ impl Run {
                     &call,
                     eval.database(),
                     keys,
+                    || *self.time_us.get_or_init(|| keys.next_us()),
                     &mut Reply::new(&mut self.output, protocol),
                 );
             }
@@ -176,9 +217,14 @@ impl Run {
                 self.numbers.get(key).copied()
             };
             match number {
-                Some(number) => self.command_keys.push(first + number),
+                Some(number) => self.command_keys.push(Some(first + number)),
                 None if !declared.is_empty() && key_slot(key) == key_slot(script.key(0)) => {
-                    self.command_keys.push(keys.reach(key).ok_or(Stopped)?)
+                    let number = if command.only_deletes() {
+                        keys.reach_to_delete(key)
+                    } else {
+                        keys.reach(key).map(Some)
+                    };
+                    self.command_keys.push(number.ok_or(Stopped)?)
                 }
                 None => {
                     Reply::new(&mut self.output, *protocol).error(format_args!(
@@ -194,9 +240,15 @@ impl Run {
     }
 }
 
-fn answer_keyless(call: &Call, database: Database, keys: &impl Keyspace, reply: &mut Reply<'_>) {
+fn answer_keyless(
+    call: &Call,
+    database: Database,
+    keys: &impl Keyspace,
+    now_us: impl FnOnce() -> u64,
+    reply: &mut Reply<'_>,
+) {
     if let Some(command) = call.server_command().filter(|command| command.is_stateless()) {
-        tenure_commands::answer_stateless(command, call.request(), database, || keys.now_ms(), reply);
+        tenure_commands::answer_stateless(command, call.request(), database, now_us, reply);
     } else if call.server_command() == Some(ServerCommand::Publish) {
         keys.messenger().inspect(|messenger| messenger.pass_back(Message::of(call.request())));
         reply.count(0);
@@ -208,13 +260,13 @@ fn answer_keyless(call: &Call, database: Database, keys: &impl Keyspace, reply: 
 /// The keys of one of the script's commands.
 struct ScriptKeys<'a, K> {
     keys: &'a mut K,
-    numbers: &'a [usize],
+    numbers: &'a [Option<usize>],
     held_bytes: usize,
 }
 
 impl<K> ScriptKeys<'_, K> {
     fn outer(&self, key: usize) -> usize {
-        self.numbers[key]
+        self.numbers[key].expect("S99: a deletion leaves an absent key alone")
     }
 }
 
@@ -228,7 +280,11 @@ impl<K: Keyspace> Keyspace for ScriptKeys<'_, K> {
     }
 
     fn get(&self, key: usize) -> Option<Entry<'_>> {
-        self.keys.get(self.outer(key))
+        self.keys.get(self.numbers[key]?)
+    }
+
+    fn is_present(&self, key: usize) -> Option<bool> {
+        self.keys.is_present(self.outer(key))
     }
 
     fn bytes(&self, key: usize) -> Bytes {

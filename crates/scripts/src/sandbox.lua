@@ -7,7 +7,7 @@ local as_builtin, caught, command = builtins.as_builtin, builtins.caught, builti
 local error, pcall, rawget, rawset, select = error, pcall, rawget, rawset, select
 local tonumber, tostring, type, unpack, xpcall = tonumber, tostring, type, unpack, xpcall
 local concat, insert, remove, sort = table.concat, table.insert, table.remove, table.sort
-local floor, min = math.floor, math.min
+local floor, min, modf = math.floor, math.min, math.modf
 
 -- No table that fits in memory is longer, though one with holes can claim to be.
 local LONGEST = 2 ^ 21
@@ -16,6 +16,7 @@ local READ_ONLY = "Attempt to modify a readonly table"
 -- The script's level, for errors raised in a function that as_builtin wraps.
 local CALLER = 3
 
+-- What each read-only view shows.
 local globals, frozen = {}, {}
 
 local function freeze(contents)
@@ -24,7 +25,7 @@ local function freeze(contents)
     __newindex = function() error(READ_ONLY, 2) end,
     __metatable = false,
   })
-  frozen[view] = true
+  frozen[view] = contents
   return view
 end
 
@@ -35,10 +36,17 @@ end
 
 -- The base library
 
-for name in ("_VERSION assert error gcinfo getmetatable ipairs next pairs rawequal rawget select setmetatable " ..
+for name in ("_VERSION assert error gcinfo getmetatable ipairs rawequal select setmetatable " ..
   "tonumber tostring type"):gmatch("%S+") do
   globals[name] = _G[name]
 end
+
+-- These three look through a view, but never hand out the table behind it.
+local function or_view(plain, for_views) return builtins.as_viewer(next, plain, for_views) end
+
+globals.rawget = or_view(rawget, function(target, key) return rawget(frozen[target] or target, key) end)
+globals.next = or_view(next, function(target, key) return next(frozen[target] or target, key) end)
+globals.pairs = or_view(pairs, function(target) return frozen[target] and globals.next or next, target, nil end)
 
 local function settle(handler, ok, ...)
   if ok then return true, ... end
@@ -152,25 +160,27 @@ math.random = as_builtin(function(low, high)
   if low == nil then return random() end
   local position = high and 2 or 1
   if high == nil then low, high = 1, low end
-  low, high = floor(low), floor(high)
+  low, high = modf(low), (modf(high))
   if low > high then error("bad argument #" .. position .. " to 'random' (interval is empty)", CALLER) end
   return low + floor(random() * (high - low + 1))
 end)
 globals.math = freeze(math)
 
 local bit = {}
-for operator, name in ipairs { "band", "bor", "bxor", "lshift", "rshift", "arshift", "rol", "ror", "bswap" } do
-  bit[name] = operator > 3 and function(value, count) return bits(operator, value, count or 0) end or
+for operator, name in ipairs { "band", "bor", "bxor", "lshift", "rshift", "arshift", "rol", "ror" } do
+  bit[name] = operator > 3 and function(value, count) return bits(operator, value, count) end or
     function(value, ...)
       value = bits(2, value, 0)
-      for _, other in ipairs { ... } do value = bits(operator, value, other) end
+      local others = { ... }
+      for index = 1, select("#", ...) do value = bits(operator, value, others[index]) end
       return value
     end
 end
+function bit.bswap(value) return bits(9, value, 0) end
 function bit.tobit(value) return bit.bor(value) end
 function bit.bnot(value) return bit.bxor(value, -1) end
 function bit.tohex(value, digits)
-  digits = digits or 8
+  digits = bit.bor(digits or 8)
   return (digits < 0 and "%08X" or "%08x"):format(bit.bor(value) % 2 ^ 32):sub(9 - min(math.abs(digits), 8))
 end
 globals.bit = freeze(bit)

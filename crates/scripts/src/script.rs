@@ -12,7 +12,7 @@ use corosensei::{Coroutine, CoroutineResult};
 use tenure_resp::Protocol;
 
 use crate::Eval;
-use crate::aside::{Aside, spin_for};
+use crate::aside::{Aside, ThreadClock, spin_for};
 use crate::interpreter::Interpreter;
 use crate::pause::{self, Need, Pause, Resume};
 
@@ -30,7 +30,14 @@ pub(crate) enum Outcome {
 pub(crate) struct Script {
     /// Absent while it is aside, and once it has returned.
     frames: Option<Frames>,
-    trip: Option<Receiver<(Frames, Outcome)>>,
+    trip: Option<Trip>,
+}
+
+struct Trip {
+    /// With the thread's clock at the end.
+    back: Receiver<(Frames, Outcome, Duration)>,
+    clock: ThreadClock,
+    charged_until: Duration,
 }
 
 impl Script {
@@ -50,31 +57,40 @@ impl Script {
     }
 
     /// Takes `reply` when the script can go on. `None` if it has come to no pause yet.
-    pub fn resume(&mut self, reply: &mut BytesMut) -> Option<Outcome> {
+    /// `charge` gets the time for which it has run aside, or waited for a thread there.
+    pub fn resume(&mut self, reply: &mut BytesMut, charge: impl FnOnce(Duration)) -> Option<Outcome> {
         match &mut self.frames {
             Some(frames) if !frames.may_take_long => return Some(frames.resume(Some(std::mem::take(reply)))),
             Some(_) => {
                 let Some(aside) = Aside::take() else {
                     std::thread::sleep(WAIT);
+                    charge(WAIT);
                     return None;
                 };
                 let (mut frames, reply, (back, trip)) =
                     (self.frames.take()?, std::mem::take(reply), channel());
-                self.trip = Some(trip);
+                let clock = aside.clock;
+                self.trip = Some(Trip { back: trip, clock, charged_until: clock.read() });
                 aside.run(move || {
                     let outcome = frames.make_trip(reply);
-                    _ = back.send((frames, outcome));
+                    _ = back.send((frames, outcome, clock.read()));
                 });
             }
             None => {}
         }
-        let trip = self.trip.as_ref().expect("it is aside");
-        match spin_for(trip).map_or_else(|| trip.recv_timeout(WAIT), Ok) {
-            Ok((frames, outcome)) => {
+        let Trip { back, clock, charged_until } = self.trip.as_mut().expect("it is aside");
+        // Once the trip is over, the thread may be working for another script.
+        let so_far = clock.read();
+        match spin_for(back).map_or_else(|| back.recv_timeout(WAIT), Ok) {
+            Ok((frames, outcome, end)) => {
+                charge(end.saturating_sub(*charged_until));
                 (self.frames, self.trip) = (Some(frames), None);
                 Some(outcome)
             }
-            Err(RecvTimeoutError::Timeout) => None,
+            Err(RecvTimeoutError::Timeout) => {
+                charge(so_far - std::mem::replace(charged_until, so_far));
+                None
+            }
             Err(RecvTimeoutError::Disconnected) => panic!("a script panicked"),
         }
     }
@@ -83,7 +99,7 @@ impl Script {
 impl Drop for Script {
     /// One that is still aside is ended there, when it finds nobody to come back to.
     fn drop(&mut self) {
-        let come_back = || Some(self.trip.take()?.try_recv().ok()?.0);
+        let come_back = || Some(self.trip.take()?.back.try_recv().ok()?.0);
         let Some(mut frames) = self.frames.take().or_else(come_back) else { return };
         if let Some(aside) = frames.may_take_long.then(Aside::take).flatten() {
             return aside.run(|| drop(frames));

@@ -9,7 +9,7 @@ const MAX_BYTES: usize = 64 << 10;
 const IGNORED_FLAGS: [&str; 4] = ["allow-oom", "allow-stale", "allow-cross-slot-keys", ""];
 
 /// A SHA-1 digest, in lower-case hexadecimal.
-pub(crate) type Name = [u8; 40];
+pub type Name = [u8; 40];
 
 pub(crate) fn name_of(text: &[u8]) -> Name {
     name_from(&Sha1::from(text))

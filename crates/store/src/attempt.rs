@@ -6,13 +6,13 @@ use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 use tenure_collections::Extent;
-use tenure_host::{Instant, hooks, now};
+use tenure_host::{Instant, hooks, now, time_running};
 use tenure_partition::{Key, Value};
 
 use crate::clock::Origin;
 use crate::costly::reach::Reach;
 use crate::costly::{Executed, Run, Stop};
-use crate::keys::{Change, Keys, Stored, entry_of};
+use crate::keys::{Change, Impact, Keys, Stored, entry_of, expiry_of, has_ended};
 use crate::meter::{BUDGET_TIME, LENGTHY_TIME, Meter};
 use crate::ownership::Queues;
 use crate::pages::{PageWork, Pinned, Replaced, Settlement, Shelf, extent_in};
@@ -26,6 +26,7 @@ pub(crate) struct Held<'a> {
     pub reach: Reach,
     pub pinned: Pinned,
     pub bytes: usize,
+    is_blind: bool,
 }
 
 /// It is the same for all of an attempt's executions.
@@ -35,11 +36,19 @@ struct Timing {
     origin_ms: Cell<Option<u64>>,
 }
 
+/// By all of an attempt's executions.
+#[derive(Default)]
+struct Spent {
+    /// For this long other jobs were kept waiting.
+    by_clock: Duration,
+    running: Duration,
+}
+
 /// The part of [`Keys`] that lasts from one slice to the next.
 struct Execution {
     changes: Vec<Change>,
     pages: PageWork,
-    grows: bool,
+    impact: Impact,
     meter: Meter,
     progress: Option<Box<dyn Any>>,
 }
@@ -51,15 +60,24 @@ impl<O: Operation> Run<O> {
         }
         let clock = &*self.ownership.shared.clock;
         let confirmation = clock.confirmation(self.with_job(|job| job.arrived));
-        let values = self.gather().await?;
+        let mut is_blind = self.ownership.is_blind(self.with_job(|job| job.access));
+        let values = match self.gather(is_blind).await {
+            // A damaged value can still be replaced.
+            Err(Stop::Refused(_)) if self.with_job(|job| job.access == Access::Overwrite) => {
+                is_blind = true;
+                vec![None; self.with_job(|job| job.hashes.len())]
+            }
+            values => values?,
+        };
         let bytes = values.iter().flatten().map(|value| value.bytes.len()).sum();
-        let mut held = Held { values: &values, reach: Reach::default(), pinned: Pinned::default(), bytes };
+        let mut held =
+            Held { values: &values, reach: Reach::default(), pinned: Pinned::default(), bytes, is_blind };
         self.pin(wanted, &mut held, 0).await?;
         confirmation.await;
         self.pass_outlet(bytes).await;
         let (timing, mut spent) =
-            (Timing { time: clock.time(), at: now(), origin_ms: Cell::new(None) }, Duration::ZERO);
-        let Execution { mut changes, pages, grows, meter, .. } = loop {
+            (Timing { time: clock.time(), at: now(), origin_ms: Cell::new(None) }, Spent::default());
+        let Execution { mut changes, pages, impact, meter, .. } = loop {
             let mut execution = self.execute(&mut held, &timing, &mut spent).await?;
             if !execution.pages.has_missed() {
                 break execution;
@@ -69,14 +87,25 @@ impl<O: Operation> Run<O> {
             self.pin(execution.pages.take_missed(), &mut held, 0).await?;
         };
         let reply_bytes = self.with_job(|job| job.work.reply_bytes());
+        if self.with_job(|job| job.exceeds_share(self.promise.borrow().as_deref())) {
+            return Err(Stop::NoShare(reply_bytes));
+        }
         if self.charge.borrow().is_none() && self.ownership.shared.outlet.bars(|| reply_bytes) {
             return Err(Stop::NoRoom(reply_bytes.max(held.bytes + meter.bytes())));
         }
         if changed(&changes).next().is_none() {
             changes.clear();
         }
+        let all_values = (0..).zip(values.iter().chain(&held.reach.values));
+        let replaced = all_values.clone().zip(&changes).filter(|(_, change)| !matches!(change, Change::None));
+        let expired = all_values.filter(|(_, value)| has_ended(value, timing.time));
         let effects = Effects {
-            puts: grows && has_put(&changes),
+            expired: expired
+                .filter_map(|(number, value)| Some((number, expiry_of(&entry_of(value.as_ref()?)))))
+                .collect(),
+            replaced_bytes: replaced.filter_map(|((_, value), _)| Some(value.as_ref()?.bytes.len())).sum(),
+            puts: impact.grows && has_put(&changes),
+            cause: impact.cause,
             origin: timing.origin_ms.get().map(|unix_ms| Origin { at: timing.at, unix_ms }),
             settlement: self.settle(&changes, pages, &mut held, meter.bytes()).await?,
         };
@@ -88,26 +117,33 @@ impl<O: Operation> Run<O> {
         &self,
         held: &mut Held<'_>,
         timing: &Timing,
-        spent: &mut Duration,
+        spent: &mut Spent,
     ) -> Result<Execution, Stop> {
         let mut changes = vec![Change::None; held.values.len()];
         let stored = self.view(held.values, &mut changes, &timing.time.into());
         let firsts = self.with_job(|job| job.firsts.clone());
         let meter = Meter::cheap(timing.at);
-        let mut execution =
-            Execution { changes, pages: PageWork::default(), grows: false, meter, progress: None };
+        let mut execution = Execution {
+            changes,
+            pages: PageWork::default(),
+            impact: Impact::default(),
+            meter,
+            progress: None,
+        };
         loop {
-            if *spent >= BUDGET_TIME {
+            if spent.running >= BUDGET_TIME {
                 return Err(Stop::Refused(Refusal::TooSlow));
             }
             self.pace().await;
             self.admit_reached(held, &mut execution.changes, timing.time);
             execution.meter.begin_slice(self.allowed_bytes() - held.bytes, self.slice());
-            let began = now();
+            let (began, ran_before) = (now(), time_running());
             execution = self.execute_slice(execution, (&stored, &firsts), held, timing);
-            *spent += began.elapsed();
+            spent.by_clock += began.elapsed();
+            spent.running += time_running() - ran_before + execution.meter.time_elsewhere;
+            spent.running = spent.running.saturating_sub(self.settle_deleted(held));
             let goes_on = execution.progress.is_some() || execution.pages.has_missed();
-            self.is_lengthy.update(|was| was || *spent >= LENGTHY_TIME && goes_on);
+            self.is_lengthy.update(|was| was || spent.by_clock >= LENGTHY_TIME && goes_on);
             self.afford(held.bytes + execution.meter.bytes())?;
             if execution.progress.is_none() {
                 return Ok(execution);
@@ -119,7 +155,7 @@ impl<O: Operation> Run<O> {
 
     fn execute_slice(
         &self,
-        Execution { mut changes, pages, grows, meter, progress }: Execution,
+        Execution { mut changes, pages, impact, meter, progress }: Execution,
         (stored, firsts): (&[Stored<'_>], &[u32]),
         held: &Held<'_>,
         timing: &Timing,
@@ -140,6 +176,7 @@ impl<O: Operation> Run<O> {
             firsts,
             versions: &shared.versions,
             listings: ownership.listings.get(),
+            is_blind: held.is_blind,
             holder: if let [Some(only)] = held.values { Some(&only.bytes) } else { None },
             gathered: held.values,
             reach: Some(&held.reach),
@@ -148,14 +185,14 @@ impl<O: Operation> Run<O> {
             origin_ms: &timing.origin_ms,
             shelf: &shelf,
             pages,
-            grows,
+            impact,
             meter,
             progress,
         };
         lines.job_mut(self.position).work.execute(&mut keys);
-        let Keys { pages, grows, meter, progress, .. } = keys;
+        let Keys { pages, impact, meter, progress, .. } = keys;
         ownership.note_page_hits(cache);
-        Execution { changes, pages, grows, meter, progress }
+        Execution { changes, pages, impact, meter, progress }
     }
 
     /// S19: finds out which heads the changes replace, and what becomes of their pages.

@@ -9,6 +9,7 @@ use tenure_partition::{Key, KeyHash, Value, Write};
 use crate::Operation;
 use crate::clock::Origin;
 use crate::job::Job;
+use crate::observer::Found;
 use crate::room::Charge;
 
 /// A batch that has held more gives its memory back.
@@ -28,8 +29,10 @@ pub(crate) struct Batch<O> {
     pub jobs: Vec<Job<O>>,
     /// For what costly jobs have left here.
     pub charges: Vec<Charge>,
-    /// The hashes of the keys that it deletes because they have expired.
-    pub expired: FxHashSet<u64>,
+    /// What its jobs found expired, in order.
+    pub expired: Vec<Found>,
+    /// S40: the positions of the writes that no command caused. A copy of such a key loses its fields by itself.
+    unfed: FxHashSet<u32>,
     /// Every (session, key) among the jobs, hashed. A collision only makes a job wait needlessly.
     involved: FxHashSet<u64>,
     /// Has a bit for each key of the writes and the jobs, which spares most reads a look at the tables.
@@ -47,7 +50,8 @@ impl<O> Default for Batch<O> {
             origin: None,
             jobs: Vec::new(),
             charges: Vec::new(),
-            expired: FxHashSet::default(),
+            expired: Vec::new(),
+            unfed: FxHashSet::default(),
             involved: FxHashSet::default(),
             filter: Filter::default(),
         }
@@ -86,12 +90,15 @@ impl<O: Operation> Batch<O> {
 
     #[inline]
     pub fn find(&self, hash: KeyHash, key: &[u8]) -> Option<&Write> {
+        Some(&self.writes[self.position(hash, key)? as usize])
+    }
+
+    #[inline]
+    fn position(&self, hash: KeyHash, key: &[u8]) -> Option<u32> {
         if !self.may_concern(hash) {
             return None;
         }
-        let position =
-            self.positions.find(hash.full, |&position| is_of(&self.writes[position as usize], hash, key))?;
-        Some(&self.writes[*position as usize])
+        self.positions.find(hash.full, |&position| is_of(&self.writes[position as usize], hash, key)).copied()
     }
 
     #[inline]
@@ -107,6 +114,7 @@ impl<O: Operation> Batch<O> {
         match self.positions.find(hash.full, |&position| is_of(&writes[position as usize], hash, key)) {
             Some(&position) => {
                 self.bytes -= length(&std::mem::replace(&mut writes[position as usize].value, value));
+                self.unfed.remove(&position);
             }
             None => {
                 self.bytes += key.len();
@@ -115,6 +123,22 @@ impl<O: Operation> Batch<O> {
                 writes.push(Write { key: Key::from_slice(key), hash, value });
             }
         }
+    }
+
+    /// For one that a feed need not tell of.
+    pub fn write_unfed(&mut self, hash: KeyHash, key: &[u8], value: Value) {
+        let earlier = self.position(hash, key);
+        let is_unfed = earlier.is_none_or(|position| self.unfed.contains(&position));
+        let position = earlier.unwrap_or(self.writes.len() as u32);
+        self.write(hash, key, Some(value));
+        self.unfed.extend(is_unfed.then_some(position));
+    }
+
+    /// The writes that a feed tells of.
+    pub fn fed(&self) -> impl Iterator<Item = &Write> {
+        let fed =
+            (0..).zip(&*self.writes).filter(|(at, write)| !write.hash.is_hidden && !self.unfed.contains(at));
+        fed.map(|(_, write)| write)
     }
 
     /// Spares a job of many keys the cost of growing step by step.
@@ -137,6 +161,7 @@ impl<O: Operation> Batch<O> {
         self.origin = None;
         self.charges.clear();
         self.expired.clear();
+        self.unfed.clear();
     }
 
     /// Empties the batch.

@@ -162,6 +162,7 @@ impl<O: Operation> Ownership<O> {
     fn acknowledge(self: &Rc<Self>, partition: &Partition) {
         self.tell_observer(&self.queues.borrow().flying.batches[0].batch);
         let mut vouched = Finished::new();
+        let expired = std::mem::take(&mut self.queues.borrow_mut().flying.batches[0].batch.expired);
         {
             let (queues, mut latecomers) = (&mut *self.queues.borrow_mut(), Vec::new());
             queues.take_sent(1, &mut vouched);
@@ -183,7 +184,11 @@ impl<O: Operation> Ownership<O> {
                 self.take_back(queues);
             }
         }
-        vouched.tell(&Outcome::Done);
+        if expired.is_empty() {
+            vouched.tell(&Outcome::Done)
+        } else {
+            self.finish_with_expiries(vouched, expired)
+        }
     }
 
     /// Undoes a batch that failed, and everything that was executed on top of it.

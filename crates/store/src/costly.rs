@@ -20,6 +20,7 @@ use crate::keys::Change;
 use crate::meter::{BUDGET_BYTES, CHEAP_BYTES, SLICE};
 use crate::ownership::{Ownership, Queues};
 use crate::room::Charge;
+use crate::share::{Promise, Stand};
 use crate::staging::Effects;
 use crate::upkeep::TICK;
 use crate::view::Dependency;
@@ -64,6 +65,8 @@ impl Executed {
 pub(crate) enum Stop {
     /// It needs this many bytes, and others have the room.
     NoRoom(usize),
+    /// S110: its reply needs about this many, and its caller's share is full.
+    NoShare(usize),
     /// It has reached for a key, and another job is ahead of it there.
     Behind,
     Refused(Refusal),
@@ -78,6 +81,7 @@ pub(crate) struct Run<O> {
     pub charge: RefCell<Option<Charge>>,
     /// Only once it is lengthy. It covers at least as much as the charge.
     permit: RefCell<Option<Charge>>,
+    pub promise: RefCell<Option<Box<Promise>>>,
     pub is_lengthy: Cell<bool>,
     stint_ends: Cell<Instant>,
     peak_bytes: Cell<usize>,
@@ -101,6 +105,7 @@ impl<O: Operation> Ownership<O> {
             position,
             charge: None.into(),
             permit: None.into(),
+            promise: None.into(),
             is_lengthy: false.into(),
             stint_ends: Cell::default(),
             peak_bytes: 0.into(),
@@ -141,20 +146,26 @@ impl<O: Operation> Ownership<O> {
 
 impl<O: Operation> Run<O> {
     async fn run(self, mut wanted: Vec<Key>) {
+        self.promise.replace(self.with_job(|job| job.promise.take()));
         let executed = loop {
             match self.attempt(std::mem::take(&mut wanted)).await {
                 Ok(executed) => break executed,
                 Err(Stop::NoRoom(bytes)) => {
                     hooks::probe("store: a costly job waited for room, and began again");
-                    self.charge.take();
-                    self.permit.take();
-                    self.with_job(|job| job.work.forget_reply());
-                    self.ownership
-                        .queues
-                        .borrow_mut()
-                        .lines
-                        .leave_out_values(self.position, FREE_REPLY_BYTES);
+                    self.let_go();
                     self.queue(self.await_room(bytes.max(self.peak_bytes.get()))).await;
+                }
+                Err(Stop::NoShare(bytes)) => {
+                    hooks::probe("store: a job waited for its caller's share");
+                    self.let_go();
+                    self.promise.take();
+                    let (share, serial) = self.with_job(|job| (job.work.share().cloned(), job.serial));
+                    let share = share.expect("it was found full");
+                    if self.ownership.stand_aside(&self.partition, self.position, &share, bytes) {
+                        return;
+                    }
+                    let promise = self.await_replies(share.promise(bytes, Stand::InLine, serial)).await;
+                    self.promise.replace(Some(promise.into()));
                 }
                 Err(Stop::Behind) => return self.ownership.give_way(&self.partition, self.position),
                 Err(Stop::Refused(refusal)) => {
@@ -167,6 +178,14 @@ impl<O: Operation> Run<O> {
         self.is_lengthy.set(false);
         self.pace().await;
         self.ownership.end_costly(&self.partition, self.position, executed);
+    }
+
+    /// Of all that its attempt held, before it waits to begin again.
+    fn let_go(&self) {
+        self.charge.take();
+        self.permit.take();
+        self.with_job(|job| job.work.forget_reply());
+        self.ownership.queues.borrow_mut().lines.leave_out_values(self.position, FREE_REPLY_BYTES);
     }
 
     async fn await_room(&self, bytes: usize) {
@@ -190,6 +209,16 @@ impl<O: Operation> Run<O> {
     }
 
     /// Replies leave, or are refused, within a bounded time. So the job loses no patience here.
+    async fn await_replies<T>(&self, departure: impl Future<Output = T>) -> T {
+        let mut departure = pin!(departure);
+        loop {
+            match timeout(TICK, &mut departure).await {
+                Some(output) => return output,
+                None => self.note_progress(),
+            }
+        }
+    }
+
     pub async fn pass_outlet(&self, held_bytes: usize) {
         let outlet = &self.ownership.shared.outlet;
         let room_bytes = self.charge.borrow().as_ref().map(Charge::bytes);
@@ -198,10 +227,7 @@ impl<O: Operation> Run<O> {
         let length = room_bytes.and_then(|bytes| Length::of(held_bytes.max(bytes / 3 * 2)));
         if let Some(length) = length.filter(|&length| may_reply && outlet.is_shut(length)) {
             hooks::probe("store: a job waited for replies to leave");
-            let mut opening = pin!(outlet.opening(length));
-            while timeout(TICK, &mut opening).await.is_none() {
-                self.note_progress();
-            }
+            self.await_replies(outlet.opening(length)).await;
         }
     }
 
@@ -246,6 +272,17 @@ impl<O: Operation> Run<O> {
         }
         if self.charge.borrow().is_none() && hooks::provoke("store: find no room") {
             return Err(Stop::NoRoom(bytes));
+        }
+        // A read that loads a long value will most likely reply with it, and would have to load it twice.
+        let lacks_share = |job: &mut Job<O>| {
+            job.access == Access::Read && job.work.share().is_some_and(|share| share.is_full(Length::Long))
+        };
+        if bytes > CHEAP_BYTES
+            && self.charge.borrow().is_none()
+            && self.promise.borrow().is_none()
+            && self.with_job(lacks_share)
+        {
+            return Err(Stop::NoShare(bytes));
         }
         self.peak_bytes.update(|peak| peak.max(bytes));
         let (shared, has_outgrown) = (&self.ownership.shared, bytes > self.allowed_bytes());

@@ -9,11 +9,11 @@ use tenure_partition::{Key, Partition};
 use crate::budget::Cache;
 use crate::clock::Origin;
 use crate::job::{Job, JobState};
-use crate::keys::{Change, Entry, Keys, Stored};
+use crate::keys::{Change, Entry, Impact, Keys, Stored, lifetime_of};
 use crate::meter::{CHEAP_BYTES, Meter};
 use crate::ownership::{Finished, Ownership, Queues};
 use crate::pages::{PageWork, Shelf};
-use crate::staging::{Effects, has_put};
+use crate::staging::{Effects, changed, has_put};
 use crate::stats::count;
 use crate::view::{Cached, Dependency, LONG_VALUE_BYTES, Missing, Seen, State, View};
 use crate::{Access, Length, Operation};
@@ -28,7 +28,7 @@ pub(crate) enum Delay {
     Time,
     /// S10: it is a put, and the staged batch takes only tombstones.
     Barred,
-    /// S18: it has a sender, and the partition's receipts have not been read.
+    /// S18: it has a sender, and its receipt has not been read, or would have no room (S54).
     Receipts,
 }
 
@@ -105,9 +105,11 @@ impl<O: Operation> Ownership<O> {
 
     #[inline(always)]
     fn is_surely_alive(&self, job: &Job<O>, entry: Option<Entry<'_>>) -> Result<bool, Delay> {
-        let Some(Entry { deadline_ms: Some(deadline_ms), value, .. }) = entry else { return Ok(true) };
+        let Some((end_ms, value)) = entry.and_then(|it| Some((lifetime_of(&it).end_ms?, it.value))) else {
+            return Ok(true);
+        };
         if self.shared.clock.is_confirmed(job.arrived) {
-            Ok(self.shared.clock.was_far_off(deadline_ms))
+            Ok(self.shared.clock.was_far_off(end_ms))
         } else if value.len() < LONG_VALUE_BYTES {
             Err(Delay::Time)
         } else {
@@ -119,6 +121,7 @@ impl<O: Operation> Ownership<O> {
     fn echo(&self, job: &mut Job<O>, entry: Option<Entry<'_>>) -> bool {
         entry.is_none_or(|entry| !is_worth_sharing(entry.value))
             && !self.shared.outlet.is_shut(Length::Short)
+            && job.work.share().is_none_or(|share| !share.is_full(Length::Short))
             && job.work.echo(entry)
     }
 
@@ -165,7 +168,7 @@ impl<O: Operation> Ownership<O> {
         if seen_bytes > CHEAP_BYTES || hooks::provoke("store: treat a job as costly") {
             return Err(Delay::Costly);
         }
-        view.remove_expired(stored, changes);
+        let expired = view.remove_expired(stored, changes);
         let (clock, origin_ms) = (&*self.shared.clock, &Cell::new(None));
         if time.get().is_some() && !clock.is_confirmed(job.arrived) {
             return Err(Delay::Time);
@@ -177,7 +180,7 @@ impl<O: Operation> Ownership<O> {
             return Ok(if hooks::sabotaged("S4.dependent") { Dependency::None } else { dependency });
         }
 
-        let versions = &self.shared.versions;
+        let (versions, is_blind) = (&self.shared.versions, self.is_blind(job.access));
         let holder = match stored {
             [Stored { entry: Some(Entry { value, .. }), .. }] if is_worth_sharing(value) => {
                 queues.holder_of(job.hashes[0], job.work.key(0), value)
@@ -196,6 +199,7 @@ impl<O: Operation> Ownership<O> {
             firsts,
             versions,
             listings: self.listings.get(),
+            is_blind,
             holder,
             gathered: &[],
             reach: None,
@@ -204,7 +208,7 @@ impl<O: Operation> Ownership<O> {
             origin_ms,
             shelf: &shelf,
             pages: PageWork::default(),
-            grows: false,
+            impact: Impact::default(),
             meter,
             progress: None,
         };
@@ -220,7 +224,10 @@ impl<O: Operation> Ownership<O> {
         {
             return Err(Delay::Costly);
         }
-        let (has_used_time, grows, pages) = (keys.time.get().is_some(), keys.grows, keys.pages);
+        let (has_used_time, impact, pages) = (keys.time.get().is_some(), keys.impact, keys.pages);
+        if job.exceeds_share(job.promise.as_deref()) {
+            return Err(Delay::Costly);
+        }
         let is_unchanged = changes.iter().all(|change| matches!(change, Change::None));
         // A batch confirms the time that its lifetimes count from.
         if has_used_time && (is_unchanged || origin_ms.get().is_none()) && !clock.is_confirmed(job.arrived) {
@@ -234,7 +241,14 @@ impl<O: Operation> Ownership<O> {
             return Err(Delay::Costly);
         }
         let origin = origin_ms.get().map(|unix_ms| Origin { at: now(), unix_ms });
-        let effects = Effects { puts: grows && has_put(changes), origin, settlement: None };
+        let effects = Effects {
+            puts: impact.grows && has_put(changes),
+            cause: impact.cause,
+            origin,
+            expired,
+            settlement: None,
+            replaced_bytes: changed(changes).filter_map(|at| Some(stored[at].entry?.value.len())).sum(),
+        };
         let is_staged = self.try_stage(queues, cached.values, job, (changes, pages), effects)?;
         Ok(if is_staged { Dependency::Staged } else { dependency })
     }
@@ -245,17 +259,18 @@ impl<O: Operation> Ownership<O> {
         self: &Rc<Self>,
         partition: &Rc<Partition>,
         queues: &mut Queues<O>,
-        job: Job<O>,
+        mut job: Job<O>,
         dependency: Dependency,
         finished: &mut Finished<O>,
     ) {
+        job.promise = None;
         if job.access == Access::Update {
             let loading = &mut self.shared.versions.borrow_mut().loading;
             if !loading.is_empty() {
                 job.hashes.iter().for_each(|&hash| loading.forget(self.identity(hash)));
             }
         }
-        match self.issue_receipt(queues, &job, dependency) {
+        match self.issue_receipt(queues, &mut job, dependency) {
             Dependency::None => self.await_confirmation(partition, queues, job, finished),
             Dependency::Flying => queues.flying.attach(job),
             Dependency::Staged => {

@@ -1,4 +1,5 @@
-//! Deleting expired keys that nobody reads. They go the way of any read that finds one (S11).
+//! Deleting expired keys that nobody reads. They go the way of any read that finds one (S11). The same search finds
+//! the hashes that need [tidying](crate::tidying).
 //!
 //! The search must keep up with any writer, or dead keys fill the pool. So while it is behind it reads ever more
 //! segments at once, and only reads that find little are paced.
@@ -9,8 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use futures_util::future::join_all;
-use tenure_host::sleep;
-use tenure_partition::{Overdue, Partition};
+use futures_util::{StreamExt, stream};
+use tenure_host::{hooks, sleep};
+use tenure_partition::{Overdue, Partition, Review};
 use tenure_pool::PartitionId;
 
 use crate::job::{Chore, Touch, Work};
@@ -21,6 +23,8 @@ const ROUND_PAUSE: Duration = Duration::from_millis(250);
 const BEHIND_MS: u64 = 500;
 const MOST_BYTES_AT_ONCE: usize = 8 << 20;
 const MOST_KEYS_AT_ONCE: usize = 4096;
+/// Each may be a costly job, and those share their room with clients'.
+const TIDIED_AT_ONCE: usize = 32;
 /// What reading a segment costs, unless deletions pay for it.
 const MEAGRE_PAUSE: Duration = Duration::from_millis(5);
 /// This many keys pay for one read, and so do values that fill this part of a segment.
@@ -92,7 +96,12 @@ impl<O: Operation> Store<O> {
             && let Some(ownership) = ownerships.next()
         {
             if let Some(partition) = ownership.serving() {
-                let overdue = partition.overdue(now_ms, width - due.len());
+                if self.0.shared.site.is_full() && !ownership.has_reviewed_all.replace(true) {
+                    partition.review_all(now_ms);
+                }
+                let is_awaited = ownership.observer.borrow().as_ref().is_some_and(|it| it.awaits_expiries());
+                let overdue =
+                    partition.overdue(now_ms, width - due.len(), !is_awaited || hooks::sabotaged("S90"));
                 due.extend(overdue.into_iter().map(|overdue| (ownership.id, partition.clone(), overdue)));
             }
         }
@@ -102,7 +111,7 @@ impl<O: Operation> Store<O> {
     /// Returns whether any of the segments has been dealt with.
     async fn expire(&self, due: &[(PartitionId, Rc<Partition>, Overdue)], pace: &mut Pace) -> bool {
         let now_ms = self.clock().time().earliest_ms;
-        let reviews =
+        let mut reviews =
             join_all(due.iter().map(|(_, partition, overdue)| partition.review(*overdue, now_ms))).await;
         let mut conclusive = Vec::from_iter(reviews.iter().map(Result::is_ok));
         let suspects = Vec::from_iter(reviews.iter().enumerate().flat_map(|(place, review)| {
@@ -120,6 +129,11 @@ impl<O: Operation> Store<O> {
                 }
             }
         }
+        for (((id, ..), review), conclusive) in due.iter().zip(&mut reviews).zip(&mut conclusive) {
+            if let (Ok(review), true) = (review, *conclusive && !hooks::sabotaged("S49")) {
+                *conclusive = self.tidy(*id, review, now_ms, pace).await.is_ok();
+            }
+        }
         for (((_, partition, _), review), &conclusive) in due.iter().zip(reviews).zip(&conclusive) {
             if let Ok(review) = review {
                 partition.conclude_review(review, conclusive, self.clock().time().earliest_ms);
@@ -131,6 +145,26 @@ impl<O: Operation> Store<O> {
             sleep(pause).await;
         }
         conclusive.contains(&true)
+    }
+
+    /// Gives each key one job. Its new record brings a further review if that is not enough.
+    async fn tidy(
+        &self,
+        id: PartitionId,
+        review: &mut Review,
+        now_ms: u64,
+        pace: &mut Pace,
+    ) -> Result<(), Outcome> {
+        let chores =
+            stream::iter(std::mem::take(&mut review.untidy)).map(|key| self.run_chore(id, Chore::Tidy, key));
+        let mut outcomes = chores.buffer_unordered(TIDIED_AT_ONCE);
+        while let Some(has_more) = outcomes.next().await.transpose()? {
+            pace.note_deletion(if has_more { pace.segment_bytes / PARTS_FOR_A_READ } else { 0 });
+            if has_more {
+                review.repeat_at(now_ms);
+            }
+        }
+        Ok(())
     }
 
     /// Whether the key is present, once it has been deleted if it had expired.

@@ -176,7 +176,7 @@ impl<O: Operation> Ownership<O> {
         let (feed, mut names) = (&self.feed, Vec::new());
         // C5: no batch leaves a partition that is being given away, but for those that jobs were waiting for.
         let begins = feed.is_wanted.take() && self.serving().is_some();
-        for write in queues.staged.writes.iter().filter(|write| !write.hash.is_hidden) {
+        for write in queues.staged.fed() {
             names.put_u16_le(write.key.len() as u16);
             names.put_slice(&write.key);
         }

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use futures_util::future::try_join;
 use futures_util::{FutureExt, StreamExt, stream};
+use tenure_collections::may_have_field_deadlines;
 use tenure_host::{hooks, next_turn};
 use tenure_partition::{Error, Key, Value};
 
@@ -27,7 +28,6 @@ struct Gathered {
     /// Under the number of each key's first occurrence, as is `is_needed`. One that is not needed is empty.
     values: Vec<Option<Value>>,
     is_needed: Vec<bool>,
-    is_always_needed: fn(u8) -> bool,
     /// Needed values of which only the head has been read.
     left_out: Vec<usize>,
     /// Of all the needed values, those included.
@@ -36,7 +36,7 @@ struct Gathered {
 
 impl Gathered {
     fn note(&mut self, number: usize, mut value: Option<Value>, left_out_bytes: usize) {
-        self.is_needed[number] |= value.as_ref().is_some_and(|value| (self.is_always_needed)(value.kind));
+        self.is_needed[number] |= value.as_ref().is_some_and(|value| may_have_field_deadlines(value.kind));
         match &mut value {
             Some(value) if self.is_needed[number] => {
                 self.bytes += value.bytes.len() + left_out_bytes;
@@ -50,26 +50,21 @@ impl Gathered {
 }
 
 impl<O: Operation> Run<O> {
-    pub async fn gather(&self) -> Result<Vec<Option<Value>>, Stop> {
+    pub async fn gather(&self, is_blind: bool) -> Result<Vec<Option<Value>>, Stop> {
         self.pace().await;
         let (count, access) = self.with_job(|job| (job.hashes.len(), job.access));
         let (values, mut is_needed) = (vec![None; count], vec![false; count]);
-        if access == Access::Overwrite {
+        if is_blind {
             return Ok(values);
         }
         self.with_job(|job| {
             self.ownership.note_reads(job);
             let needs_all = job.work.may_reach();
             (0..count)
+                .filter(|_| access != Access::Overwrite)
                 .for_each(|number| is_needed[job.first(number)] |= needs_all || job.work.needs_value(number));
         });
-        let mut gathered = Gathered {
-            values,
-            is_needed,
-            is_always_needed: O::is_always_needed,
-            left_out: Vec::new(),
-            bytes: 0,
-        };
+        let mut gathered = Gathered { values, is_needed, left_out: Vec::new(), bytes: 0 };
 
         let mut unknown = Vec::new();
         for number in 0..count {
@@ -187,7 +182,7 @@ impl<O: Operation> Run<O> {
             Ok(Some((loaded.clone().map_err(|error| Stop::Refused(error.into()))?, left_out_bytes)))
         } else {
             Ok(cache.values.peek(self.ownership.number, hash.full, key).map(|entry| {
-                let is_needed = is_needed || O::is_always_needed(entry.kind);
+                let is_needed = is_needed || may_have_field_deadlines(entry.kind);
                 let bytes = Bytes::copy_from_slice(if is_needed { entry.value } else { &[] });
                 (Some(Value { kind: entry.kind, deadline_ms: entry.deadline_ms, bytes }), 0)
             }))

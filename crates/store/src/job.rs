@@ -1,6 +1,7 @@
 //! An operation inside the store.
 
 use std::borrow::Cow;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use futures_channel::oneshot;
@@ -12,12 +13,16 @@ use tenure_pool::Moment;
 
 use crate::meter::CHEAP_KEYS;
 use crate::pages::reap_some;
-use crate::{Access, Entry, Keys, Operation, Outcome, Receipt, Refusal, Sending};
+use crate::share::Promise;
+use crate::tidying::tidy_some;
+use crate::{Access, Entry, Keys, Operation, Outcome, Receipt, Refusal, Sending, Share};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Chore {
     /// A read, which like any other deletes the key if it has expired.
     Expire,
+    /// The same, and it removes some expired fields. It tells whether more are left, instead.
+    Tidy,
     /// The key is a grave's.
     Reap,
 }
@@ -62,6 +67,8 @@ pub(crate) struct JobState<O> {
     pub firsts: Box<[u32]>,
     /// Set once it is decided that the job will not be applied. It still finishes in its turn.
     pub refusal: Option<Box<Refusal>>,
+    /// S110: of room for its reply, from when it has stood aside until it has been executed.
+    pub promise: Option<Box<Promise>>,
     /// Its last execution that changed anything stored a value.
     pub puts: bool,
     /// It is a client's read, and the cache has not yet been told of it.
@@ -85,6 +92,7 @@ impl<O: Operation> JobState<O> {
             hashes: SmallVec::from_buf([site.hash_in(work.key(0), work.is_hidden(0))]),
             firsts: Box::default(),
             refusal: None,
+            promise: None,
             puts: false,
             is_news: work.is_client_read(access),
             has_sender: sending.is_some(),
@@ -140,6 +148,15 @@ impl<O: Operation> JobState<O> {
     pub fn keys(&self) -> impl Iterator<Item = (KeyHash, &[u8])> {
         let firsts = self.hashes.iter().enumerate().filter(|&(number, _)| self.is_first(number));
         firsts.map(|(number, &hash)| (hash, self.work.key(number)))
+    }
+
+    /// S110: whether the reply that it has just made must be dropped.
+    #[inline]
+    pub fn exceeds_share(&self, promise: Option<&Promise>) -> bool {
+        self.work.share().is_some_and(|share| {
+            let bytes = self.work.reply_bytes();
+            !promise.is_some_and(|promise| promise.covers(bytes)) && share.bars(bytes)
+        })
     }
 
     pub fn refuse(&mut self, refusal: Refusal) {
@@ -305,13 +322,19 @@ impl<O: Operation> Operation for Work<O> {
             if touch.chore == Chore::Reap {
                 reap_some(keys);
             }
-            touch.present = keys.get(0).is_some();
+            touch.present =
+                if touch.chore == Chore::Tidy { tidy_some::<O>(keys) } else { keys.get(0).is_some() };
         }
     }
 
     #[inline(always)]
     fn echo(&mut self, entry: Option<Entry<'_>>) -> bool {
         if let Work::Client(operation) = self { operation.echo(entry) } else { false }
+    }
+
+    #[inline(always)]
+    fn share(&self) -> Option<&Rc<Share>> {
+        self.client()?.share()
     }
 
     fn reply_bytes(&self) -> usize {
@@ -334,8 +357,8 @@ impl<O: Operation> Operation for Work<O> {
         if let Some(operation) = self.client() { operation.reply() } else { None }
     }
 
-    fn abridged_reply(&self) -> Option<Vec<u8>> {
-        self.client()?.abridged_reply()
+    fn reply_if_refused(&self) -> Option<&'static [u8]> {
+        self.client()?.reply_if_refused()
     }
 
     fn replay(&mut self, receipt: Receipt) {

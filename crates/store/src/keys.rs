@@ -2,8 +2,11 @@
 
 use std::any::Any;
 use std::cell::{Cell, OnceCell, RefCell};
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use tenure_collections::{Cause, Expiry, Lifetime, Update};
+use tenure_host::hooks;
 use tenure_partition::Value;
 
 use crate::costly::reach::Reach;
@@ -16,6 +19,32 @@ pub type Entry<'a> = tenure_cache::Cached<'a>;
 
 pub(crate) fn entry_of(value: &Value) -> Entry<'_> {
     Entry { kind: value.kind, deadline_ms: value.deadline_ms, value: &value.bytes }
+}
+
+/// S48. A value that has a say is gathered even for a job that does not need it.
+#[inline(always)]
+pub(crate) fn lifetime_of(entry: &Entry<'_>) -> Lifetime {
+    Lifetime::of(if hooks::sabotaged("S48") { 0 } else { entry.kind }, entry.deadline_ms, entry.value)
+}
+
+/// Of one that has ended.
+pub(crate) fn expiry_of(entry: &Entry<'_>) -> Expiry {
+    Expiry::of_ended(entry.kind, entry.deadline_ms, entry.value)
+}
+
+pub(crate) fn has_ended(value: &Option<Value>, time: Time) -> bool {
+    value
+        .as_ref()
+        .and_then(|value| lifetime_of(&entry_of(value)).end_ms)
+        .is_some_and(|ms| ms <= time.earliest_ms)
+}
+
+/// The most that any of an execution's puts has done.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Impact {
+    /// It has put a value, other than by [`Keys::shrink`].
+    pub grows: bool,
+    pub cause: Cause,
 }
 
 #[derive(Clone)]
@@ -42,6 +71,8 @@ pub struct Keys<'a> {
     pub(crate) firsts: &'a [u32],
     pub(crate) versions: &'a RefCell<Versions>,
     pub(crate) listings: u64,
+    /// It is an overwrite, and `stored` says nothing of its keys.
+    pub(crate) is_blind: bool,
     /// What holds the only key's stored value, if that is long and not in the cache's own memory.
     pub(crate) holder: Option<&'a Bytes>,
     pub(crate) clock: &'a Clock,
@@ -54,8 +85,7 @@ pub struct Keys<'a> {
     pub(crate) reach: Option<&'a Reach>,
     pub(crate) shelf: &'a dyn FindPage,
     pub(crate) pages: PageWork,
-    /// It has put a value, other than by [`Keys::shrink`].
-    pub(crate) grows: bool,
+    pub(crate) impact: Impact,
     pub(crate) meter: Meter,
     /// Present from [`Keys::suspend`] until [`Keys::resume`].
     pub(crate) progress: Option<Box<dyn Any>>,
@@ -67,6 +97,11 @@ impl Keys<'_> {
     pub fn now_ms(&self) -> u64 {
         self.origin_ms.set(Some(self.time().latest_ms));
         self.time().latest_ms
+    }
+
+    /// As [`Keys::now_ms`], in microseconds that rise with each call.
+    pub fn next_us(&self) -> u64 {
+        self.clock.refine(self.now_ms())
     }
 
     pub fn has_passed(&self, deadline_ms: u64) -> bool {
@@ -89,6 +124,11 @@ impl Keys<'_> {
             Change::Expired | Change::Deleted => None,
             Change::Put(value) => Some(entry_of(value)),
         }
+    }
+
+    /// `None` if it is an overwrite that has not [looked](crate::Observer::wants_old_values).
+    pub fn is_present(&self, key: usize) -> Option<bool> {
+        (!self.is_blind).then(|| self.get(key).is_some())
     }
 
     #[cold]
@@ -122,18 +162,38 @@ impl Keys<'_> {
 
     #[inline]
     pub fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, bytes: Bytes) {
-        self.grows = true;
+        self.impact.grows = true;
         self.shrink(key, kind, deadline_ms, bytes);
     }
 
     /// As [`Self::put`], for a value that has only lost some of its members. S10: that counts as a delete.
     #[inline]
     pub fn shrink(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, bytes: Bytes) {
+        self.impact.cause = Cause::Command;
+        self.store(key, kind, deadline_ms, bytes);
+    }
+
+    /// A head, with its pages.
+    pub fn put_collection(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, update: Update) {
+        update.pages.into_iter().for_each(|(id, page)| self.put_page(id, page));
+        self.impact.grows |= !update.only_removes;
+        self.impact.cause = self.impact.cause.max(update.cause);
+        self.store(key, kind, deadline_ms, update.head);
+    }
+
+    #[inline]
+    fn store(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, bytes: Bytes) {
         self.meter.put_bytes += bytes.len();
         self.change(key, Change::Put(Value { kind, deadline_ms, bytes }));
     }
 
     pub fn delete(&mut self, key: usize) {
+        if let Some(reach) = self.reach
+            && matches!(self.changes[self.first(key)], Change::None)
+            && self.get(key).is_some()
+        {
+            reach.deleted.borrow_mut().push(self.first(key));
+        }
         self.change(key, Change::Deleted);
     }
 
@@ -149,7 +209,7 @@ impl Keys<'_> {
     pub fn undo(&mut self) {
         self.changes.fill(Change::None);
         self.pages.undo();
-        (self.meter.put_bytes, self.grows, self.progress) = (0, false, None);
+        (self.meter.put_bytes, self.impact, self.progress) = (0, Impact::default(), None);
     }
 
     /// Whether to [`suspend`](Self::suspend) before the next step, which must take milliseconds at most.
@@ -157,6 +217,11 @@ impl Keys<'_> {
     pub fn must_stop(&mut self, own_bytes: usize) -> bool {
         self.meter.own_bytes = own_bytes;
         self.meter.is_spent() || self.pages.has_missed()
+    }
+
+    /// Counts what another thread has done for the operation against its budget.
+    pub fn charge(&mut self, time: Duration) {
+        self.meter.time_elsewhere += time;
     }
 
     /// Ends a slice: the operation must return. If the budget allows, it is executed again with its changes so

@@ -11,7 +11,7 @@
 //!
 //! Every operation has one budget of bytes and time (`meter`). One that uses more than a little of it takes the first two
 //! steps in slices, between other work (`costly`, `attempt`, `gather`, `room`). So does one that must wait for earlier replies to leave
-//! (`outlet`).
+//! (`outlet`, `share`).
 //!
 //! Until its batch is sent an operation has had no effect, so it can be taken back and run again, held, or
 //! refused (`holding`). While puts wait for room in the pool, deletes get batches of their own (`shortage`).
@@ -48,10 +48,12 @@ mod ownership;
 mod pages;
 mod receipts;
 mod room;
+mod share;
 mod shortage;
 mod staging;
 mod stats;
 mod store;
+mod tidying;
 mod upkeep;
 mod versions;
 mod view;
@@ -65,6 +67,7 @@ pub use observer::Observer;
 pub use operation::{Access, Operation, Outcome, Refusal, ScanError};
 pub use outlet::{FREE_REPLY_BYTES, Length, Outlet};
 pub use receipts::{RECEIPT_LIFE, Receipt, Sending};
+pub use share::{Share, Shares};
 pub use stats::Stats;
 pub use store::{Options, Standing, Store};
 pub use tenure_cache::{Policy, prefetch};

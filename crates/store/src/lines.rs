@@ -7,7 +7,9 @@
 //! commits, it gives the line its value and the load counts for nothing. Otherwise the index points at the loaded
 //! value for the whole time: every job in the line may share it, and it may enter the cache.
 
+mod aside;
 mod lone;
+mod queueing;
 mod reaching;
 
 use std::collections::VecDeque;
@@ -20,15 +22,16 @@ use tenure_host::{hooks, spawn};
 use tenure_partition::{Error, Found, Key, KeyHash, Partition, Value, Write};
 use tenure_pool::Moment;
 
+use self::aside::{Parties, Party};
 use self::lone::Loners;
 pub(crate) use self::lone::{Place, Waiter};
+use self::queueing::Progress;
 use crate::costly::{Costly, Executed};
 use crate::execute::Delay;
 use crate::job::Job;
 use crate::loads::Wish;
 use crate::meter::CHEAP_BYTES;
 use crate::ownership::{Finished, Ownership, Queues};
-use crate::receipts::{Ledger, Receipts};
 use crate::view::Seen;
 use crate::{Access, Operation};
 
@@ -51,6 +54,7 @@ struct Line {
     first: usize,
     /// Zero for a key's line. In [a group's](reaching), the serial of the last job that may reach.
     last_reacher: u64,
+    progress: Progress,
 }
 
 impl Line {
@@ -66,6 +70,7 @@ impl Line {
             self.jobs.drain(..std::mem::take(&mut self.first));
         }
         self.first += 1;
+        self.progress = self.progress.max(Progress::Moved);
     }
 }
 
@@ -82,11 +87,12 @@ pub(crate) struct Lines<O> {
     by_key: HashTable<u32>,
     waiting: Slab<Waiting<O>>,
     loners: Loners<O>,
+    aside: Parties<O>,
     /// Lines whose first job found the staged batch full, or barred to it, oldest first.
     crowded_out: VecDeque<u32>,
     /// Lines whose first job waits for the time to be confirmed. While there are any, a task waits for that.
     untimed: Stirred,
-    /// Lines whose first job waits for the partition's receipts to be read.
+    /// Lines whose first job waits for a receipt to be read, or for room for its own.
     unreceipted: Stirred,
     /// How many of the lines are groups'.
     groups: usize,
@@ -99,6 +105,7 @@ impl<O> Default for Lines<O> {
             by_key: HashTable::new(),
             waiting: Slab::new(),
             loners: Loners::default(),
+            aside: Parties::default(),
             crowded_out: VecDeque::new(),
             untimed: Stirred::new(),
             unreceipted: Stirred::new(),
@@ -183,20 +190,6 @@ impl<O: Operation> Lines<O> {
         }
     }
 
-    /// A costly job that makes progress is not waiting for the pool, and nor are those behind it. To execute again
-    /// after a failed append is no progress, or a write that cannot be appended would never be refused.
-    pub fn renew_patience(&mut self, position: usize, tick: u32) {
-        if self.waiting[position].job.was_undone {
-            return;
-        }
-        for number in 0..self.waiting[position].lines.len() {
-            let line = &self.lines[self.waiting[position].lines[number] as usize];
-            for &waiting in &line.jobs[line.first..] {
-                self.waiting[waiting as usize].job.submitted_tick = tick;
-            }
-        }
-    }
-
     #[inline(always)]
     pub fn key_of(&self, waiter: Waiter) -> &[u8] {
         match self.place_of(waiter) {
@@ -224,7 +217,8 @@ impl<O: Operation> Lines<O> {
     }
 
     pub fn jobs(&self) -> impl Iterator<Item = &Job<O>> {
-        self.waiting.iter().map(|(_, waiting)| &waiting.job).chain(self.loners.jobs())
+        let aside = self.aside.values().flatten().flat_map(|party| &party.jobs);
+        self.waiting.iter().map(|(_, waiting)| &waiting.job).chain(self.loners.jobs()).chain(aside)
     }
 
     /// Those that are being loaded for or executed, and so do not just wait for other jobs.
@@ -245,6 +239,7 @@ impl<O: Operation> Lines<O> {
     pub fn drain_into(&mut self, jobs: &mut impl Extend<Job<O>>) {
         self.line_up_all();
         jobs.extend(self.waiting.drain().map(|waiting| waiting.job));
+        jobs.extend(self.aside.drain().flat_map(|(_, parties)| parties).flat_map(Party::disband));
         self.crowded_out.clear();
         self.unreceipted.clear();
         self.groups = 0;
@@ -256,7 +251,10 @@ impl<O: Operation> Lines<O> {
     }
 
     pub fn trim(&mut self) {
-        if self.lines.is_empty() && self.waiting.capacity().max(self.lines.capacity()) > 32 {
+        if self.lines.is_empty()
+            && self.aside.is_empty()
+            && self.waiting.capacity().max(self.lines.capacity()) > 32
+        {
             *self = Lines { loners: std::mem::take(&mut self.loners), ..Lines::default() };
         }
         self.loners.trim();
@@ -277,6 +275,7 @@ impl<O: Operation> Lines<O> {
             jobs: SmallVec::new(),
             first: 0,
             last_reacher: 0,
+            progress: Progress::None,
         };
         let line = self.lines.insert(line);
         self.by_key.insert_unique(hash.full, line as u32, |&line| self.lines[line as usize].hash.full);
@@ -334,6 +333,9 @@ impl<O: Operation> Ownership<O> {
         mut job: Job<O>,
         finished: &mut Finished<O>,
     ) {
+        if !queues.lines.aside.is_empty() {
+            self.recall_for(partition, queues, &job);
+        }
         let must_wait = queues.lines.makes_wait(&job);
         if job.is_wide() {
             let position = queues.lines.join(job);
@@ -525,9 +527,8 @@ impl<O: Operation> Ownership<O> {
         }
     }
 
-    pub fn end_reading_receipts(self: &Rc<Self>, partition: &Rc<Partition>, ledger: Box<Ledger>) {
+    pub fn end_reading_receipts(self: &Rc<Self>, partition: &Rc<Partition>) {
         self.run_jobs(|queues, finished| {
-            (queues.receipts, queues.obstacle) = (Receipts::Read(ledger), None);
             let stirred = queues.lines.unreceipted.drain(..).rev().collect();
             self.advance_all(partition, queues, stirred, finished);
         });

@@ -10,6 +10,7 @@ use tenure_host::{now, sleep, timeout};
 use tenure_partition::{Error, Partition, PinnedPage};
 use tenure_pool::PartitionId;
 
+use crate::holding::UNSENT_PATIENCE;
 use crate::ownership::Ownership;
 use crate::{Access, Operation, Outcome, ScanError, Standing, Store};
 
@@ -18,16 +19,26 @@ const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 impl<O: Operation> Ownership<O> {
     /// Returns once no job up to `serial` can change a key. It looks now and then, so that jobs need tell nobody.
-    async fn end_of_writes(&self, serial: u64) {
-        let is_pending = || {
+    /// S104: it is as patient as they are.
+    async fn end_of_writes(&self, serial: u64) -> Result<(), Error> {
+        let has_waited = |ticks| {
             let queues = self.queues.borrow();
             let flying = queues.flying.batches.iter().flat_map(|flying| &flying.batch.jobs);
             let mut jobs = flying.chain(&queues.staged.jobs).chain(&queues.held).chain(queues.lines.jobs());
-            jobs.any(|job| job.serial <= serial && job.access != Access::Read)
+            jobs.any(|job| {
+                job.serial <= serial
+                    && job.access != Access::Read
+                    && self.ticks_since(job.submitted_tick) >= ticks
+            })
         };
-        while is_pending() {
+        let began = self.shared.tick.get();
+        while has_waited(0) {
+            if self.ticks_since(began) >= UNSENT_PATIENCE && has_waited(UNSENT_PATIENCE) {
+                return Err(Error::TimedOut("earlier writes"));
+            }
             sleep(LOOK_EVERY).await;
         }
+        Ok(())
     }
 }
 
@@ -69,17 +80,15 @@ impl<O: Operation> Store<O> {
         let list = async |partition: &Rc<Partition>| {
             if let Some(ownership) = self.ownership(id).filter(|_| from_hash == 0) {
                 ownership.listings.update(|listings| listings + 1);
-                let writes = ownership.end_of_writes(self.0.submissions.get());
-                timeout(PATIENCE, writes).await.ok_or(Error::TimedOut("earlier writes"))?;
+                ownership.end_of_writes(self.0.submissions.get()).await?;
             }
             partition.list(from_hash, count).await
         };
         let (listed, next_hash) = self.as_owner(id, list).await?;
-        let has_deadlines = listed.iter().any(|listed| listed.deadline_ms.is_some());
+        let has_deadlines = listed.iter().any(|listed| listed.end_ms.is_some());
         let now_ms = if has_deadlines { self.clock().confirmed_time(PATIENCE).await?.earliest_ms } else { 0 };
-        let (overdue, mut present): (Vec<_>, Vec<_>) = listed
-            .into_iter()
-            .partition(|listed| listed.deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms));
+        let (overdue, mut present): (Vec<_>, Vec<_>) =
+            listed.into_iter().partition(|listed| listed.end_ms.is_some_and(|end_ms| end_ms <= now_ms));
         // S11: leaving a key out reports it expired.
         let outcomes = join_all(overdue.iter().map(|listed| self.touch(id, listed.key.clone()))).await;
         for (listed, outcome) in overdue.into_iter().zip(outcomes) {

@@ -7,7 +7,7 @@ use tenure_host::{Instant, hooks, latest_reading, now};
 /// The most that one operation may hold: the values that it needs, its reply, and twice what it writes, since
 /// an append makes a copy.
 pub const BUDGET_BYTES: usize = 144 << 20;
-/// The longest that one operation may execute, in all its slices together.
+/// The most processor time that one operation may use, in all its slices together. A busy machine only makes it slower.
 pub const BUDGET_TIME: Duration = Duration::from_secs(1);
 
 /// An operation that stays within these three is executed on the spot. Any other is [costly](crate::costly).
@@ -23,6 +23,8 @@ pub(crate) struct Meter {
     pub put_bytes: usize,
     /// What the operation says that it holds.
     pub own_bytes: usize,
+    /// What other threads have spent on it in this slice.
+    pub time_elsewhere: Duration,
     allowed_bytes: usize,
     allowed_time: Duration,
     /// The first look at the clock, so that an operation that never asks costs none.
@@ -37,6 +39,7 @@ impl Meter {
         Meter {
             put_bytes: 0,
             own_bytes: 0,
+            time_elsewhere: Duration::ZERO,
             allowed_bytes: CHEAP_BYTES,
             allowed_time: CHEAP_TIME,
             began: None,
@@ -45,7 +48,7 @@ impl Meter {
     }
 
     pub fn begin_slice(&mut self, allowed_bytes: usize, allowed_time: Duration) {
-        *self = Meter { allowed_bytes, allowed_time, began: None, ..*self };
+        *self = Meter { allowed_bytes, allowed_time, began: None, time_elsewhere: Duration::ZERO, ..*self };
     }
 
     #[inline]

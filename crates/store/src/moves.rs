@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join;
 use tenure_host::{Instant, hooks, now, sleep, spawn, timeout};
-use tenure_partition::{Error, Offer, Partition};
+use tenure_partition::{Error, Intent, Offer, Partition};
 use tenure_pool::PartitionId;
 
 use crate::ownership::Ownership;
@@ -40,18 +40,18 @@ impl<O: Operation> Store<O> {
 
     /// Takes the partition from a live owner that calls [`Store::hand_over`]. Returns about how many bytes
     /// that read from the pool.
-    pub async fn receive(
+    pub async fn receive<I: Into<Intent>>(
         &self,
         id: PartitionId,
         patience: Duration,
-        is_wanted: impl Fn() -> bool,
+        intent: impl Fn() -> I,
     ) -> Result<u64, MoveError> {
         let shared = &self.0.shared;
         shared.clock.learn().await;
         let offering =
             shared.site.prepare_offer(id, |bytes| shared.cache.borrow().room_for_pages(bytes)).await?;
         // A late offer would displace that of the worker which has been chosen since.
-        if !is_wanted() {
+        if intent().into() != Intent::Receive {
             return Err(Error::TimedOut("its index to load").into());
         }
         let (ownership, bytes_read) = (self.expect(id)?, offering.bytes_read());
@@ -59,7 +59,7 @@ impl<O: Operation> Store<O> {
         // mark for it would call an heir just as the partition arrived.
         let goes_on_waiting = || {
             ownership.able_tick.set(shared.tick.get());
-            is_wanted()
+            intent()
         };
         self.welcome(&ownership, offering.receive(now() + patience, goes_on_waiting).await)?;
         Ok(bytes_read as u64)

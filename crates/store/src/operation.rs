@@ -1,11 +1,13 @@
 //! What the store asks of a request, and how it answers.
 
 use std::borrow::Cow;
+use std::rc::Rc;
 
+use tenure_collections::Update;
 use tenure_partition::{Error, MOST_KEYS};
 
 use crate::costly::reach::MOST_REACHED;
-use crate::{BUDGET_BYTES, BUDGET_TIME, Entry, Keys, Receipt, Sending};
+use crate::{BUDGET_BYTES, BUDGET_TIME, Entry, Keys, Receipt, Sending, Share};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -33,9 +35,9 @@ pub trait Operation: 'static {
     fn needs_value(&self, _number: usize) -> bool {
         true
     }
-    /// Whether a value of this kind, which must be short, is needed even where [`Self::needs_value`] says not.
-    fn is_always_needed(_kind: u8) -> bool {
-        false
+    /// S49: one short step of giving back the room of a value that is untidy. `None` if a page is missing, or it cannot.
+    fn tidy(_entry: Entry<'_>, _keys: &Keys<'_>) -> Option<Update> {
+        None
     }
     fn session(&self) -> u64;
     /// Whether it may [reach](Keys::reach) for keys that it does not name.
@@ -64,6 +66,10 @@ pub trait Operation: 'static {
     fn reply_bytes(&self) -> usize {
         0
     }
+    /// S110: where that reply is counted from the moment that it is made, if its caller has a share.
+    fn share(&self) -> Option<&Rc<Share>> {
+        None
+    }
     /// Its last execution does not count, and it may wait long for the next.
     fn forget_reply(&mut self) {}
     /// S18: a write that has one runs at most once. It must also have the next two methods.
@@ -74,8 +80,8 @@ pub trait Operation: 'static {
     fn reply(&self) -> Option<Cow<'_, [u8]>> {
         unreachable!("only a write that has a sender is asked")
     }
-    /// What must be kept of a reply that is too long for its receipt, if less than the whole will do.
-    fn abridged_reply(&self) -> Option<Vec<u8>> {
+    /// What a write that has a sender is told, and its receipt says, in place of any refusal that comes in its turn.
+    fn reply_if_refused(&self) -> Option<&'static [u8]> {
         None
     }
     /// Stands for a call of `execute`.
@@ -111,6 +117,8 @@ pub enum Refusal {
         "OOM the key's partition has the largest index that this pool's segment size allows; delete some keys, and use more hash tags"
     )]
     IndexTooLarge,
+    #[error("OOM the key's partition has no room to save so long a reply; nothing was changed")]
+    NoRoomForReply,
     #[error("ERR {what} is larger than the limit of {limit} bytes")]
     TooLarge { what: &'static str, limit: usize },
     #[error(

@@ -20,6 +20,15 @@ pub enum Length {
 }
 
 impl Length {
+    /// Of such replies, before their gate is shut.
+    #[inline]
+    pub const fn most_bytes(self) -> usize {
+        match self {
+            Length::Short => 32 << 20,
+            Length::Long => 48 << 20,
+        }
+    }
+
     /// `None` for a reply that is free.
     #[inline]
     pub fn of(bytes: usize) -> Option<Length> {

@@ -48,6 +48,8 @@ pub(crate) struct Ownership<O> {
     pub pool_work: Cell<u64>,
     pub committing: Cell<bool>,
     pub cycling: Cell<bool>,
+    /// S49: a full pool has had every segment searched for expired fields.
+    pub has_reviewed_all: Cell<bool>,
     pub resuming: Cell<bool>,
     /// A handover is waiting for the running cycle, so no other may start.
     pub cycles_barred: Cell<bool>,
@@ -96,6 +98,10 @@ impl<O: Operation> Finished<O> {
             Finished(first @ None, _) => *first = Some(job),
             Finished(_, rest) => rest.get_or_insert_default().push(job),
         }
+    }
+
+    pub fn into_jobs(self) -> impl Iterator<Item = Job<O>> {
+        self.0.into_iter().chain(self.1.into_iter().flatten())
     }
 
     #[inline(always)]
@@ -152,6 +158,7 @@ impl<O: Operation> Ownership<O> {
             pool_work: Cell::new(0),
             committing: Cell::new(false),
             cycling: Cell::new(false),
+            has_reviewed_all: Cell::new(false),
             resuming: Cell::new(false),
             cycles_barred: Cell::new(false),
             is_last_batch: Cell::new(false),

@@ -1,11 +1,15 @@
 //! Adding what a job has changed to its partition's next batch.
 
 use tenure_cache::Values;
+use tenure_collections::{Cause, Expiry};
+use tenure_host::hooks;
+use tenure_partition::Key;
 
 use crate::clock::Origin;
 use crate::execute::Delay;
 use crate::job::Job;
 use crate::keys::Change;
+use crate::observer::{Expired, Found};
 use crate::ownership::{Ownership, Queues};
 use crate::pages::{PageWork, Replaced, Settlement};
 use crate::{Access, Operation, Refusal};
@@ -15,8 +19,14 @@ use crate::{Access, Operation, Refusal};
 pub(crate) struct Effects {
     /// S10: it is not just a delete.
     pub puts: bool,
+    /// Of its puts.
+    pub cause: Cause,
     pub origin: Option<Origin>,
+    /// The keys that it found expired, whatever it then put in their place.
+    pub expired: Expired,
     pub settlement: Option<Box<Settlement>>,
+    /// Of the values that it deletes or replaces.
+    pub replaced_bytes: usize,
 }
 
 /// The numbers of the keys that get a record.
@@ -72,7 +82,7 @@ impl<O: Operation> Ownership<O> {
         queues: &mut Queues<O>,
         job: &mut Job<O>,
         changes: &mut [Change],
-        Effects { puts, origin, settlement }: Effects,
+        Effects { puts, cause, origin, mut expired, settlement, replaced_bytes }: Effects,
     ) -> bool {
         if let Some(origin) = origin {
             if !self.shared.clock.is_known() {
@@ -87,6 +97,15 @@ impl<O: Operation> Ownership<O> {
         let put_bytes =
             |change: &Change| if let Change::Put(value) = change { Some(value.bytes.len()) } else { None };
         let largest_put = changes.iter().filter_map(put_bytes).max();
+        // What pages held is not known here, and a pop must not be refused.
+        let freed_bytes = if settlement.is_some() { usize::MAX } else { replaced_bytes };
+        let puts = match self.make_sure_of_receipt(queues, job, freed_bytes) {
+            Ok(counts_as_put) => puts || counts_as_put,
+            Err(refusal) => {
+                job.refuse(refusal);
+                return false;
+            }
+        };
         job.puts = puts;
         if largest_put.max(settlement.as_deref().map(Settlement::largest_value)) > Some(limit) {
             job.refuse(Refusal::TooLarge { what: "the value", limit });
@@ -108,18 +127,30 @@ impl<O: Operation> Ownership<O> {
         if let Some(settlement) = settlement {
             self.stage_settlement(queues, *settlement, job.work.is_reaping());
         }
+        // A client's operation tells by itself of the fields that it ends.
+        if cause == Cause::Expiry && !job.work.is_client() {
+            expired.push((0, Expiry::SomeFields));
+        }
+        for (number, expiry) in expired {
+            if !matches!(changes[number], Change::None) && !job.hashes[number].is_hidden {
+                let key = Key::from_slice(job.work.key(number));
+                queues.staged.expired.push(Found { serial: job.serial, key, expiry });
+            }
+        }
         for (number, change) in changes.iter_mut().enumerate() {
             let hash = job.hashes[number];
-            if matches!(change, Change::Deleted | Change::Put(_)) {
+            if matches!(
+                (&change, cause),
+                (Change::Deleted, _) | (Change::Put(_), Cause::Expiry | Cause::Command)
+            ) {
                 self.shared.versions.borrow_mut().forget(self.identity(hash));
             }
             match std::mem::replace(change, Change::None) {
                 Change::None => {}
-                Change::Expired => {
-                    queues.staged.expired.insert(hash.full);
-                    queues.staged.write(hash, job.work.key(number), None);
+                Change::Expired | Change::Deleted => queues.staged.write(hash, job.work.key(number), None),
+                Change::Put(value) if cause != Cause::Command && !hooks::sabotaged("S49.feed") => {
+                    queues.staged.write_unfed(hash, job.work.key(number), value)
                 }
-                Change::Deleted => queues.staged.write(hash, job.work.key(number), None),
                 Change::Put(value) => queues.staged.write(hash, job.work.key(number), Some(value)),
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use tenure_host::{next_tick, now, spawn, timeout};
-use tenure_partition::{Error, MOST_CYCLES, Urgency};
+use tenure_partition::{Error, Urgency};
 
 use crate::ownership::Ownership;
 use crate::{Operation, Standing, Store};
@@ -46,6 +46,7 @@ impl<O: Operation> Store<O> {
                 {
                     ownership.able_tick.set(self.0.shared.tick.get());
                 }
+                ownership.queues.borrow_mut().lines.excuse_queueing(self.0.shared.tick.get());
                 ownership.refuse_overdue();
                 let queues = &mut *ownership.queues.borrow_mut();
                 queues.staged.trim();
@@ -112,7 +113,8 @@ impl<O: Operation> Ownership<O> {
                 && self.serving().is_some_and(|partition| partition.is_repair_due())
         };
         running < USUAL_CYCLES
-            || running < MOST_CYCLES && (self.shared.site.is_tight() || is_overdue() || is_repair())
+            || running < self.shared.site.most_cycles()
+                && (self.shared.site.is_tight() || is_overdue() || is_repair())
     }
 
     /// C13: a check of copies takes the partition's place for a cycle, but not the worker's: it writes nothing.

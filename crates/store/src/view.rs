@@ -11,7 +11,8 @@ use tenure_host::hooks;
 use tenure_partition::{Error, KeyHash, Write};
 
 use crate::job::Job;
-use crate::keys::{Change, Entry, Stored, entry_of};
+use crate::keys::{Change, Entry, Stored, entry_of, expiry_of, lifetime_of};
+use crate::observer::Expired;
 use crate::ownership::{Ownership, Queues};
 use crate::{Access, Operation, Time};
 
@@ -83,20 +84,23 @@ impl<'a, O: Operation> View<'a, '_, O> {
     #[inline(always)]
     pub fn has_expired(&self, entry: &Entry<'_>) -> bool {
         let time = || self.time.get_or_init(|| self.ownership.shared.clock.time());
-        entry.deadline_ms.is_some_and(|deadline_ms| deadline_ms <= time().earliest_ms)
+        lifetime_of(entry).end_ms.is_some_and(|end_ms| end_ms <= time().earliest_ms)
     }
 
     /// S11: the job now writes a tombstone for each, so its answer waits until no owner can revive the key.
     #[inline(always)]
-    pub fn remove_expired(&self, stored: &mut [Stored<'_>], changes: &mut [Change]) {
-        for (stored, change) in stored.iter_mut().zip(changes) {
-            if stored.entry.take_if(|entry| self.has_expired(entry)).is_some() {
+    pub fn remove_expired(&self, stored: &mut [Stored<'_>], changes: &mut [Change]) -> Expired {
+        let mut expired = Expired::new();
+        for (number, (stored, change)) in stored.iter_mut().zip(changes).enumerate() {
+            if let Some(entry) = stored.entry.take_if(|entry| self.has_expired(entry)) {
+                expired.push((number, expiry_of(&entry)));
                 *change = if hooks::sabotaged("S11") { Change::None } else { Change::Expired };
                 stored
                     .identity
                     .inspect(|&identity| self.ownership.shared.versions.borrow_mut().forget(identity));
             }
         }
+        expired
     }
 
     /// Puts each of the job's keys in `stored` or in `missing`, and refuses the job if one is unreadable.
@@ -143,7 +147,7 @@ impl<'a, O: Operation> View<'a, '_, O> {
         let (job, mut dependency) = (&mut **job, Dependency::None);
         for (number, (&hash, stored)) in job.hashes[..stored.len()].iter().zip(stored).enumerate() {
             stored.identity = Some(self.ownership.identity(hash));
-            if job.access == Access::Overwrite || !job.is_first(number) || job.refusal.is_some() {
+            if self.ownership.is_blind(job.access) || !job.is_first(number) || job.refusal.is_some() {
                 continue;
             }
             match self.state(hash, job.work.key(number), may_precede) {
@@ -151,6 +155,7 @@ impl<'a, O: Operation> View<'a, '_, O> {
                     (stored.entry, dependency) = (entry, written_by.max(dependency))
                 }
                 State::Outgoing(entry) => *stored = Stored { entry, identity: None },
+                State::Unreadable(_) if job.access == Access::Overwrite => {}
                 State::Unreadable(error) => job.refusal = Some(Box::new(error.clone().into())),
                 State::Missing => missing.push(number as u32),
             }

@@ -1,8 +1,7 @@
 //! Safe by default: whatever other machines can reach must ask who they are, and keep what is said private.
 
 use std::net::ToSocketAddrs;
-
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +9,8 @@ use tenure_pool::Wanted;
 use tenure_tls::{Identity, IdentityArgs};
 use tenure_users::{Acl, User, Users};
 use tenure_verbs::Secrets;
+
+use crate::flags::load_secrets;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -33,6 +34,38 @@ impl ListenerTlsArgs {
             );
         }
         Ok(identity)
+    }
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct LoginArgs {
+    /// A file with the clients' password. Each further line is accepted too, and changes apply within a second
+    #[arg(long, value_name = "FILE")]
+    password_file: Option<PathBuf>,
+    /// As --password-file, for those who may also use FLUSHALL, FLUSHDB, SLOWLOG, CLIENT LIST and CLIENT KILL
+    #[arg(long, value_name = "FILE")]
+    admin_password_file: Option<PathBuf>,
+    /// A file of users and their rights, in Valkey's ACL syntax. Changes apply within two seconds
+    #[arg(long, value_name = "FILE")]
+    acl_file: Option<PathBuf>,
+    /// Allow listening beyond loopback without --password-file
+    #[arg(long)]
+    no_password: bool,
+}
+
+pub struct Logins {
+    pub passwords: Secrets,
+    pub admin_passwords: Secrets,
+    pub acl: Acl,
+}
+
+impl LoginArgs {
+    /// Who may log in at these addresses.
+    pub fn load<'a>(&self, listens: impl IntoIterator<Item = &'a String>) -> Result<Logins> {
+        let passwords = load_secrets(self.password_file.as_deref())?;
+        let acl = load_acl(self.acl_file.as_deref(), &passwords, listens, self.no_password)?;
+        Ok(Logins { passwords, admin_passwords: load_secrets(self.admin_password_file.as_deref())?, acl })
     }
 }
 
@@ -64,7 +97,7 @@ pub fn wanted_pool<'a>(listens: impl IntoIterator<Item = &'a String>, told: Want
 }
 
 /// Also sees that no port that other machines can reach lets them in without a password, unless `may_be_open`.
-pub fn load_acl<'a>(
+fn load_acl<'a>(
     file: Option<&Path>,
     passwords: &Secrets,
     ports: impl IntoIterator<Item = &'a String>,

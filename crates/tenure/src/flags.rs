@@ -113,6 +113,7 @@ pub fn later_port(address: &str, steps: u16) -> Result<String> {
 }
 
 pub fn address(text: &str) -> Result<String> {
+    ensure!(!text.contains([' ', ';']), "expected HOST:PORT, and commas between any that are listed");
     let (host, port) = text.rsplit_once(':').context("expected HOST:PORT, such as 127.0.0.1:7000")?;
     let plain = |character: char| character.is_ascii_alphanumeric() || ".-_:[]%".contains(character);
     ensure!(

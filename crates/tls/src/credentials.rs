@@ -15,6 +15,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{
     CertificateError, ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection,
+    SupportedCipherSuite,
 };
 use tenure_host::{Reloaded, host_and_port};
 
@@ -98,7 +99,7 @@ impl Identity {
                 trust.check(&certificates).with_context(refused)?;
             }
             shown.replace(certificates.clone());
-            // So that AES-128, the cheapest, wins wherever the client has it.
+            // See `provider`. AES-128 is the cheapest.
             config.ignore_client_order = true;
             config.send_tls13_tickets = 0;
             anyhow::Ok(Settings { certificates, config: Arc::new(config) })
@@ -232,11 +233,15 @@ fn server_name(name: &str) -> io::Result<ServerName<'static>> {
     deprecated,
     reason = "ring lacks post-quantum key exchange, but the alternative adds a minute to every build"
 )]
-fn provider() -> Arc<CryptoProvider> {
+pub(crate) fn provider() -> Arc<CryptoProvider> {
     let mut provider = ring::default_provider();
     // Handshakes run on serving threads, and P-384, which would be chosen if it were there, costs several times as much.
     provider.kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
-    provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
+    provider.cipher_suites.sort_by_key(|suite| match suite {
+        // It cannot change keys, so prefer a cipher whose keys do not wear out.
+        SupportedCipherSuite::Tls12(suite) => suite.common.confidentiality_limit < u64::MAX,
+        SupportedCipherSuite::Tls13(_) => *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+    });
     Arc::new(provider)
 }
 

@@ -231,11 +231,18 @@ impl Host for Layer {
         self.os.unread_bytes(socket)
     }
 
-    fn finish_sending(&self, socket: SocketId) {
-        match self.open.borrow_mut().get_mut(&socket) {
-            Some(open) => open.session.say_goodbye(self.raw(socket)),
-            None => self.os.finish_sending(socket),
+    fn finish_sending(&self, socket: SocketId) -> io::Result<()> {
+        if let Some(open) = self.open.borrow_mut().get_mut(&socket) {
+            open.session.say_goodbye(self.raw(socket));
+            if !open.session.is_flushed() {
+                return Err(ErrorKind::WouldBlock.into());
+            }
         }
+        self.os.finish_sending(socket)
+    }
+
+    fn is_wearing_out(&self, socket: SocketId) -> bool {
+        self.open.borrow().get(&socket).is_some_and(|open| open.session.is_wearing_out())
     }
 
     fn acknowledge(&self, socket: SocketId) {

@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
 
 use bytes::BytesMut;
-use rustls::{Connection, ContentType};
+use rustls::{Connection, ContentType, SupportedCipherSuite};
 use tenure_host::{Host, SocketId, TLS_REQUIRED};
 
 use crate::explain::explain;
@@ -12,9 +12,11 @@ use crate::explain::explain;
 const LOOK_AHEAD_BYTES: usize = 32 << 10;
 /// For a reader with no more room than this, no more is taken from the socket at a time. It may not be back for long.
 const SHORT_READ_BYTES: usize = 4 << 10;
+const RECORD_BYTES: usize = 16 << 10;
 
 pub struct Session {
     connection: Connection,
+    sealed_records: u64,
     /// Received, and not yet decrypted because the reader's buffer was full.
     backlog: Vec<u8>,
     /// Accepted, and nothing has been received yet.
@@ -54,6 +56,7 @@ impl Session {
         let awaits_hello = matches!(connection, Connection::Server(_));
         Session {
             connection,
+            sealed_records: 0,
             backlog: Vec::new(),
             awaits_hello,
             has_hung_up: false,
@@ -75,6 +78,12 @@ impl Session {
     /// Whether all that was written has gone to the socket, or never will.
     pub fn is_flushed(&self) -> bool {
         !self.connection.wants_write() || self.send_error.is_some()
+    }
+
+    /// A key may seal only so many records, and TLS 1.2 cannot change it. The other half leaves time for a clean close.
+    pub fn is_wearing_out(&self) -> bool {
+        matches!(self.connection.negotiated_cipher_suite(), Some(SupportedCipherSuite::Tls12(suite))
+            if self.sealed_records >= suite.common.confidentiality_limit / 2)
     }
 
     /// Whether nothing follows what has been received, although not all of that may have been read.
@@ -147,6 +156,7 @@ impl Session {
         if count == 0 && pieces.iter().any(|piece| !piece.is_empty()) {
             return Err(ErrorKind::WouldBlock.into());
         }
+        self.sealed_records += count.div_ceil(RECORD_BYTES) as u64;
         self.flush(raw);
         Ok(count)
     }
@@ -195,5 +205,56 @@ impl Session {
             return Err(io::Error::new(ErrorKind::InvalidData, "the client does not use TLS"));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rustls::crypto::CryptoProvider;
+    use rustls::pki_types::CertificateDer;
+    use rustls::pki_types::pem::PemObject;
+    use rustls::{ClientConfig, ClientConnection, RootCertStore};
+
+    use super::*;
+    use crate::Identity;
+    use crate::credentials::provider;
+    use crate::testing::Authority;
+
+    /// A server's session with a client that offers the suites whose names have `part`.
+    fn session_with(part: &str) -> Session {
+        let (authority, file) = (Authority::new("test"), tempfile::NamedTempFile::new().unwrap());
+        authority.issue("node", 2999, file.path());
+        let (mut roots, mut offer) = (RootCertStore::empty(), CryptoProvider::clone(&provider()));
+        roots.add(CertificateDer::from_pem_slice(authority.pem().as_bytes()).unwrap()).unwrap();
+        offer.cipher_suites.retain(|suite| format!("{suite:?}").contains(part));
+        let config = ClientConfig::builder_with_provider(offer.into()).with_safe_default_protocol_versions();
+        let config = Arc::new(config.unwrap().with_root_certificates(roots).with_no_client_auth());
+        let client = ClientConnection::new(config, "node".try_into().unwrap()).unwrap();
+        let server = Identity::from_files(file.path(), file.path()).unwrap().accept().unwrap();
+        let mut ends: [Connection; 2] = [client.into(), server.into()];
+        for _ in 0..4 {
+            let mut flight = Vec::new();
+            ends[0].write_tls(&mut flight).unwrap();
+            if !flight.is_empty() {
+                ends[1].read_tls(&mut &flight[..]).unwrap();
+                ends[1].process_new_packets().unwrap();
+            }
+            ends.reverse();
+        }
+        let [_, server] = ends;
+        assert!(!server.is_handshaking());
+        Session::new(server)
+    }
+
+    #[test]
+    fn only_a_client_that_insists_on_aes_in_tls_1_2_wears_its_connection_out() {
+        for (offered, wears_out) in [("TLS13", false), ("ECDHE", false), ("WITH_AES", true)] {
+            let mut session = session_with(offered);
+            assert!(!session.is_wearing_out());
+            session.sealed_records = 1 << 23;
+            assert_eq!(session.is_wearing_out(), wears_out, "{offered}");
+        }
     }
 }

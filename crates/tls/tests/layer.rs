@@ -63,6 +63,30 @@ fn all_that_is_written_before_a_close_arrives_whatever_the_size_of_reads() {
     }
 }
 
+/// What the layer holds at a close is kept for only a few seconds.
+#[test]
+fn sending_is_not_finished_while_the_layer_holds_any_of_it() {
+    run(async |listener, address, _| {
+        let client = Stream::connect(&address).unwrap();
+        client.write_all(b"?").await.unwrap();
+        let (server, _) = listener.accept().await.unwrap();
+        let greet = async {
+            server.read(&mut BytesMut::with_capacity(1)).await.unwrap();
+            server.write_all(b"!").await.unwrap();
+        };
+        join(greet, client.read(&mut BytesMut::with_capacity(1))).await.1.unwrap();
+        let piece = pattern(60_000);
+        let written: usize = std::iter::from_fn(|| server.try_write(&[IoSlice::new(&piece)]).unwrap()).sum();
+        let finish = async {
+            while !server.finish_sending() {
+                std::future::poll_fn(|context| server.poll_writable(context)).await;
+            }
+        };
+        assert!(!server.finish_sending());
+        assert_eq!(join(finish, read_to_end(&client, 1000)).await.1.len(), written);
+    });
+}
+
 #[test]
 fn a_client_that_is_turned_away_before_its_handshake_hears_why() {
     let notices = run(async |listener, address, _| {

@@ -17,6 +17,7 @@ use crate::assembly::Assembly;
 use crate::cluster::Cluster;
 use crate::options::Options;
 use crate::pace::{Pace, Tally};
+use crate::record::{Record, is_copied};
 use crate::snapshot::{Portion, Snapshot};
 use crate::workers::run_jobs;
 use crate::{spill, unnamed_file};
@@ -72,18 +73,22 @@ pub(crate) fn save_partition(
         let mut spool = Writer::new(spill::create_in(directory))?;
         let (mut snapshot, mut tally) = (Snapshot::new(slot), Tally::default());
         let mut large = Assembly::new(directory);
+        let mut save = |mut records: Vec<Record>| {
+            records.retain(|record| is_copied(&record.key));
+            spool.write(&records).with_context(unwritable)
+        };
         while let Some(Portion { mut records, pages }) = snapshot.next_portion(cluster, PORTION_KEYS)? {
             pace.charge_pieces(pages.iter().map(|(_, page)| page.len()).sum(), &mut tally);
             let due = pace.charge(&records, &mut tally);
             large.take(&mut records, &pages).with_context(unwritable)?;
-            spool.write(&records).with_context(unwritable)?;
+            save(records)?;
             while !snapshot.is_finished() && due > Instant::now() + KEEP_ALIVE {
                 sleep(KEEP_ALIVE);
                 snapshot.next_portion(cluster, 0)?;
             }
             sleep(due.saturating_duration_since(Instant::now()));
             if snapshot.is_finished() {
-                large.finish()?.try_for_each(|record| spool.write(&[record?]).with_context(unwritable))?;
+                large.finish()?.try_for_each(|record| save(vec![record?]))?;
                 let mut whole = spool.finish().with_context(unwritable)?;
                 whole.rewind()?;
                 return Reader::new(whole);

@@ -7,10 +7,11 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use tenure_commands::Database;
 use tenure_resp::{SLOT_COUNT, Value};
 
 use crate::connection::{Connection, Denied, Endpoint, printable};
+use crate::permit::Permit;
+use crate::record::is_data;
 use crate::slot_map::SlotMap;
 use crate::writing::Sender;
 
@@ -31,11 +32,14 @@ pub(crate) struct Cluster {
     seed: Endpoint,
     /// Every connection must show it, because a node's address can pass to another cluster.
     pub pool: Option<String>,
+    /// The pool's, when this run began.
+    generation: u64,
     /// Shared by all clones, and kept fresh, so that a job that has waited for long still knows a live node.
     map: Arc<Mutex<Arc<SlotMap>>>,
     connections: BTreeMap<String, Connection>,
     refreshes: usize,
     pub sender: Sender,
+    pub permit: Permit,
 }
 
 /// A client of the same cluster, with connections of its own.
@@ -44,10 +48,12 @@ impl Clone for Cluster {
         Cluster {
             seed: self.seed.clone(),
             pool: self.pool.clone(),
+            generation: self.generation,
             map: self.map.clone(),
             connections: BTreeMap::new(),
             refreshes: 0,
             sender: Sender::default(),
+            permit: self.permit.clone(),
         }
     }
 }
@@ -62,10 +68,12 @@ impl Cluster {
         let cluster = Cluster {
             seed,
             pool,
+            generation: generation_of(&mut connection)?,
             map,
             connections: BTreeMap::new(),
             refreshes: 0,
             sender: Sender::default(),
+            permit: Permit::default(),
         };
         let mut watcher = cluster.clone();
         thread::spawn(move || {
@@ -93,6 +101,24 @@ impl Cluster {
             });
             counts.sum()
         })
+    }
+
+    /// S83: fails if the cluster may have given up writes since it was opened.
+    pub fn confirm(&mut self) -> Result<()> {
+        // A gateway asks a node for the time, and hears the generation with it.
+        self.ask(&[b"TIME"])?;
+        let generation = self.retry(|cluster| {
+            let map = cluster.map().clone();
+            map.nodes()
+                .into_iter()
+                .try_fold(0, |most, node| Ok(cluster.using(node, generation_of)?.max(most)))
+        })?;
+        ensure!(
+            generation <= self.generation,
+            "the cluster of {} has accepted a loss meanwhile, or its pool was renamed",
+            self.seed.address
+        );
+        Ok(())
     }
 
     /// The first slot of each partition, in an order that spreads neighbours in the list over the nodes.
@@ -130,16 +156,18 @@ impl Cluster {
                     last_slot: *last_slot as u16,
                     next_hash: (*next).try_into().ok(),
                     // `FLUSHALL` leaves the catalog.
-                    found_keys: keys
-                        .iter()
-                        .filter_map(Value::as_bytes)
-                        .any(|key| Database::of(key).0 != Database::SYSTEM),
+                    found_keys: keys.iter().filter_map(Value::as_bytes).any(|key| is_data(key)),
                 })
             }
             (Value::Error(text), _) => bail!("cannot list the cluster's keys: {}", printable(text)),
             _ => bail!("the reply to TENURE.SCAN is malformed"),
         };
         replies.iter().map(peek).collect()
+    }
+
+    /// Runs a command that has no key, as [`Self::pipeline`] does.
+    pub fn ask(&mut self, command: &[&[u8]]) -> Result<Value> {
+        Ok(self.pipeline(&[0], |_, connection| connection.queue(command))?.remove(0))
     }
 
     /// Runs one command for each slot, written by `queue(index, connection)`, and returns the replies in order.
@@ -248,7 +276,12 @@ pub(crate) fn is_tenure(connection: &mut Connection) -> Result<bool> {
     Ok(connection.call(&["COMMAND", "INFO", "TENURE.LOAD"])? != Value::Array(vec![Value::Null]))
 }
 
+/// Zero for a release that does not tell.
+fn generation_of(connection: &mut Connection) -> Result<u64> {
+    Ok(connection.report(&["INFO", "pool"])?.field("pool_generation").map_or(Ok(0), str::parse)?)
+}
+
 /// `None` for a release before 0.3.0.
-fn pool_of(connection: &mut Connection) -> Result<Option<String>> {
+pub(crate) fn pool_of(connection: &mut Connection) -> Result<Option<String>> {
     Ok(connection.report(&["INFO", "server"])?.field("pool_id").map(str::to_owned))
 }

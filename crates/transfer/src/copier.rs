@@ -7,10 +7,9 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tenure_commands::{Database, STREAM, plain_name};
-use tenure_resp::Value;
 
+use crate::catalog::Catalog;
 use crate::cluster::{Cluster, PATIENCE};
-use crate::connection::printable;
 use crate::deadlines::Lag;
 use crate::destination::Loader;
 use crate::listing::{Job, Place, list_ahead};
@@ -79,7 +78,9 @@ impl Copier {
                 let batch = source.select(place.database)?.read(keys)?;
                 source.time_of(&batch).map(|time| (batch, time))
             })?;
-            if let Some(lag) = time.map_or(Ok(Some(Lag::default())), |time| time.lag(&mut self.cluster))? {
+            // If every deadline has gone before it could tell the time, the batch is read again.
+            let no_lag = || Ok((!batch.has_deadlines()).then(Lag::default));
+            if let Some(lag) = time.map_or_else(no_lag, |time| time.lag(&mut self.cluster))? {
                 return batch.translated(place, lag);
             }
             ensure!(
@@ -107,21 +108,34 @@ impl Copier {
 
     /// Copies the libraries of functions, and names the databases that the cluster lacks.
     pub fn finish(&mut self, loader: &Loader) -> Result<()> {
-        for (name, text) in BTreeMap::from_iter(self.ask_each(Source::libraries)?.into_iter().flatten()) {
-            let load = [&b"FUNCTION"[..], b"LOAD", b"REPLACE", &text];
-            if let [Value::Error(error)] = &self.cluster.pipeline(&[0], |_, it| it.queue(&load))?[..] {
-                loader.count_omitted(1);
-                loader.name_keys(&format!("the library \"{}\"", name.escape_ascii()), &printable(error))?;
+        let mut catalog = Catalog::default();
+        for node in &mut self.nodes {
+            match node.using(Source::libraries) {
+                Ok(libraries) => {
+                    for (name, text) in libraries {
+                        if *catalog.libraries.entry(name.clone()).or_insert(text.clone()) != text {
+                            let what = format!(
+                                "the library \"{}\" of {}",
+                                name.escape_ascii(),
+                                node.endpoint.address
+                            );
+                            loader.omit_others(vec![(
+                                what,
+                                "another primary has a different one of that name".into(),
+                            )])?;
+                        }
+                    }
+                }
+                Err(error) => loader.omit_others(vec![(
+                    format!("the libraries of {}", node.endpoint.address),
+                    format!("{error:#}"),
+                )])?,
             }
         }
+        loader.omit_others(loader.load_catalog(&mut self.cluster, &catalog)?)?;
         for (number, keys) in self.databases()?.split_off(&Database::COUNT.into()) {
             loader.count_omitted(keys);
             loader.name_keys(&format!("{keys} keys in db{number}"), "Tenure has only databases 0 to 15")?;
-        }
-        // The cluster counts a database's keys apart from the others only once it has been selected.
-        for Place { database, .. } in self.places.iter().filter(|place| place.database != Database::MAIN) {
-            let select = ["SELECT", &database.number().to_string()];
-            self.cluster.clone().pipeline(&[0], |_, connection| connection.queue(&select))?;
         }
         Ok(())
     }

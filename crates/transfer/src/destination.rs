@@ -1,6 +1,8 @@
 //! Writing records into Tenure, for restore, import and export.
 
+use std::collections::BTreeSet;
 use std::io::{Write, stdout};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -9,15 +11,28 @@ use indicatif::HumanCount;
 use tenure_commands::Database;
 use tenure_resp::Value;
 
-use crate::cluster::Cluster;
-use crate::connection::{Endpoint, printable};
+use crate::catalog::{Catalog, Copied, LeftOut};
+use crate::cluster::{Cluster, pool_of};
+use crate::connection::{Connection, Endpoint, printable};
+use crate::follow::lock;
+use crate::libraries::Shelf;
 use crate::pace::Pace;
 use crate::parts;
 use crate::record::{Omission, Record};
 use crate::writing::{Runs, write};
 
-/// Connects to the cluster, which must be empty unless it `may_hold_keys`.
-pub(crate) fn open_destination(seed: Endpoint, may_hold_keys: bool, advice: &str) -> Result<Cluster> {
+/// Connects to the cluster, which must be empty unless it `may_hold_keys`. `source_pool`: if the source is Tenure too.
+pub(crate) fn open_destination(
+    seed: Endpoint,
+    source_pool: Option<String>,
+    may_hold_keys: bool,
+    advice: &str,
+) -> Result<Cluster> {
+    // It would write the values that it has read over newer ones.
+    ensure!(
+        source_pool.is_none() || source_pool != pool_of(&mut Connection::open(&seed)?)?,
+        "the source and the destination are the same cluster"
+    );
     let mut cluster = Cluster::open(seed)?;
     // No key has this version, so nothing is written.
     let load = ["TENURE.LOAD", "", "0", "0", "", "none", "0", "0", "0", "0", "0"];
@@ -38,7 +53,7 @@ pub(crate) fn delete(cluster: &mut Cluster, keys: &[Bytes]) -> Result<()> {
         match reply {
             Value::Status(_) => {}
             // Such a key was never written.
-            Value::Error(text) if is_over_a_limit(&printable(&text)) => {}
+            Value::Error(text) if printable(&text).contains("is larger than the limit") => {}
             Value::Error(text) => bail!("cannot delete \"{}\": {}", key.escape_ascii(), printable(&text)),
             _ => bail!("the reply to TENURE.UNLOAD is malformed"),
         }
@@ -69,20 +84,51 @@ impl Existing {
 }
 
 pub(crate) struct Loader {
-    pace: Pace,
+    pub pace: Pace,
+    pub existing: Existing,
+    pub copied: Mutex<Copied>,
+    /// The numbered databases that the cluster has been told of.
+    announced: Mutex<BTreeSet<Database>>,
     omitted: AtomicU64,
-    existing: Existing,
+    /// Libraries and settings.
+    omitted_others: AtomicU64,
     /// The keys that were not written because they exist.
     present: AtomicU64,
 }
 
 impl Loader {
     pub fn new(pace: Pace, existing: Existing) -> Loader {
-        Loader { pace, omitted: AtomicU64::new(0), existing, present: AtomicU64::new(0) }
+        let (copied, announced, omitted, omitted_others, present) = Default::default();
+        Loader { pace, existing, copied, announced, omitted, omitted_others, present }
+    }
+
+    pub fn load_catalog(&self, cluster: &mut Cluster, catalog: &Catalog) -> Result<LeftOut> {
+        let mut copied = lock(&self.copied);
+        let libraries = copied.copy_libraries(
+            &catalog.libraries,
+            Shelf(&mut |command| cluster.ask(command)),
+            self.existing,
+        )?;
+        Ok([libraries, copied.copy_events(&catalog.events, cluster)?].concat())
+    }
+
+    /// The cluster counts a database's keys apart from the others only once it has been selected.
+    fn announce(&self, cluster: &Cluster, database: Database) -> Result<()> {
+        assert_ne!(database, Database::SYSTEM, "S62");
+        let mut announced = lock(&self.announced);
+        if database != Database::MAIN
+            && announced.insert(database)
+            && let Value::Error(text) =
+                cluster.clone().ask(&[b"SELECT", database.number().to_string().as_bytes()])?
+        {
+            bail!("cannot select database {}: {}", database.number(), printable(&text));
+        }
+        Ok(())
     }
 
     /// Returns the keys that are over a limit. Any other refusal, such as a full pool, is an error.
     pub fn load(&self, cluster: &mut Cluster, records: Vec<Record>) -> Result<Vec<Omission>> {
+        records.iter().try_for_each(|record| self.announce(cluster, Database::of(&record.key).0))?;
         let (large, mut records): (Vec<_>, Vec<_>) = records.into_iter().partition(parts::is_large);
         let numbers = |record: &Record| [record.kind.to_string(), record.deadline_ms.to_string()];
         let (keys, numbers): (Vec<_>, Vec<_>) =
@@ -127,6 +173,12 @@ impl Loader {
         omissions.iter().try_for_each(|omission| self.name(omission))
     }
 
+    /// The same for what is no key.
+    pub fn omit_others(&self, left_out: LeftOut) -> Result<()> {
+        self.omitted_others.fetch_add(left_out.len() as u64, Relaxed);
+        left_out.iter().try_for_each(|(what, reason)| self.name_keys(what, reason))
+    }
+
     pub fn count_omitted(&self, count: u64) {
         self.omitted.fetch_add(count, Relaxed);
     }
@@ -154,10 +206,14 @@ impl Loader {
         }
     }
 
-    /// An error if any key was left out.
+    /// An error if anything was left out.
     pub fn finish(self) -> Result<()> {
         let omitted = self.omitted.into_inner();
         ensure!(omitted == 0, "{omitted} keys were left out; standard output names them");
+        ensure!(
+            self.omitted_others.into_inner() == 0,
+            "libraries or settings were left out; standard output names them"
+        );
         Ok(())
     }
 }

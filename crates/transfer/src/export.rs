@@ -67,12 +67,11 @@ pub fn run(args: Args) -> Result<()> {
         (_, true) => (Existing::Followed, "--follow needs an empty one"),
         _ => (Existing::Unexpected, "pass --overwrite to replace those of the same name"),
     };
-    let (loader, writing) =
-        (Loader::new(Pace::unseen(args.options.rate), existing), Pace::unseen(args.options.rate));
+    let loader = Loader::new(Pace::unseen(args.options.rate), existing);
     let mut nodes = Vec::new();
     let destination = if is_tenure(&mut Connection::open(&seed)?)? {
-        let cluster = open_destination(seed, args.overwrite, advice).context("cannot use the destination")?;
-        ensure!(cluster.pool != source.pool, "the destination is the same cluster");
+        let cluster = open_destination(seed, source.pool.clone(), args.overwrite, advice)
+            .context("cannot use the destination")?;
         Destination::Tenure(cluster, &loader)
     } else {
         nodes = Node::discover(&seed)?;
@@ -80,8 +79,9 @@ pub fn run(args: Args) -> Result<()> {
             let is_empty = node.using(Source::databases)?.is_empty();
             ensure!(args.overwrite || is_empty, "{} already holds keys; {advice}", node.endpoint.address);
             confirm_clock(node, &mut source)?;
+            node.forbid_flushes();
         }
-        Destination::Foreign(Foreign::new(seed, nodes[0].slots.clone()), &writing)
+        Destination::Foreign(Foreign::new(nodes.clone()), &loader)
     };
 
     let (pace, first_slots) = (Pace::new(args.options.rate, source.key_count()?), source.partitions()?);
@@ -89,13 +89,13 @@ pub fn run(args: Args) -> Result<()> {
     let exporters = &mut vec![exporter; args.options.jobs.into()];
     let Some(cut_over) = cut_over else {
         run_jobs_on(exporters, first_slots.into_iter().map(Ok), Exporter::copy_partition)
-            .and_then(|()| nodes.iter_mut().try_for_each(Node::confirm))
+            .and_then(|()| exporters[0].confirm(&mut nodes))
             .context("the export is incomplete, and must be run again with --overwrite")?;
         pace.finish("Exported");
         return Ok(());
     };
     Standby::run(exporters, &mut nodes, cut_over)
-        .and_then(|()| nodes.iter_mut().try_for_each(Node::confirm))
+        .and_then(|()| exporters[0].confirm(&mut nodes))
         .context("the destination is not a whole copy, and must be emptied for another export")?;
     eprintln!("The destination is a whole copy of the cluster. Point the applications at it.");
     Ok(())

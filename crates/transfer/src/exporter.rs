@@ -4,37 +4,72 @@ use std::env;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
+use tenure_commands::Database;
 use tenure_resp::{Value, key_slot};
 
 use crate::backup::save_partition;
+use crate::catalog::{Catalog, LeftOut};
 use crate::cluster::Cluster;
 use crate::destination::{Loader, delete};
+use crate::follow::lock;
 use crate::foreign::Foreign;
+use crate::libraries::Shelf;
+use crate::node::Node;
 use crate::pace::{Batcher, Pace};
-use crate::record::{Omission, Record};
+use crate::permit::Permit;
+use crate::record::{Omission, Record, is_copied, is_data};
 
 #[derive(Clone)]
 pub(crate) enum Destination<'a> {
     Tenure(Cluster, &'a Loader),
-    Foreign(Foreign, &'a Pace),
+    Foreign(Foreign, &'a Loader),
 }
 
 impl Destination<'_> {
-    pub fn keep_alive(&mut self) -> Result<()> {
-        if let Destination::Foreign(servers, _) = self { servers.keep_alive() } else { Ok(()) }
+    pub fn permit(&mut self) -> &mut Permit {
+        match self {
+            Destination::Tenure(cluster, _) => &mut cluster.permit,
+            Destination::Foreign(servers, _) => &mut servers.permit,
+        }
     }
 
-    pub fn write(&mut self, records: Vec<Record>, gone: &[Bytes]) -> Result<()> {
+    pub fn write(&mut self, mut records: Vec<Record>, mut gone: Vec<Bytes>) -> Result<()> {
+        let emptied = gone.contains(&Database::catalog_key()).then(Catalog::default);
+        gone.retain(|key| is_data(key));
+        if let Some(catalog) = Catalog::take_from(&mut records)?.or(emptied)
+            && let Some((what, reason)) = self.load_catalog(&catalog)?.pop()
+        {
+            bail!("the destination refused {what}: {reason}");
+        }
         match self {
-            Destination::Foreign(servers, pace) => {
-                servers.write(&records, gone).map(|()| pace.record(&records))
+            Destination::Foreign(servers, loader) => {
+                servers.write(&records, &gone).map(|()| loader.pace.record(&records))
             }
             Destination::Tenure(cluster, loader) => match loader.load(cluster, records)?.pop() {
                 Some(Omission { key, reason }) => {
                     bail!("the destination refused \"{}\": {reason}", key.escape_ascii())
                 }
-                None => delete(cluster, gone),
+                None => delete(cluster, &gone),
             },
+        }
+    }
+
+    fn load_catalog(&mut self, catalog: &Catalog) -> Result<LeftOut> {
+        self.permit().check()?;
+        match self {
+            Destination::Tenure(cluster, loader) => loader.load_catalog(cluster, catalog),
+            Destination::Foreign(servers, loader) => {
+                let mut left_out = Vec::new();
+                for primary in servers.primaries() {
+                    let shelf = Shelf(&mut |command| servers.ask(&primary, command));
+                    left_out.extend(lock(&loader.copied).copy_libraries(
+                        &catalog.libraries,
+                        shelf,
+                        loader.existing,
+                    )?);
+                }
+                Ok(left_out)
+            }
         }
     }
 }
@@ -52,12 +87,13 @@ pub(crate) struct Exporter<'a> {
 impl Exporter<'_> {
     pub fn copy_partition(&mut self, slot: u16) -> Result<()> {
         let mut saved = save_partition(&mut self.source, slot, self.pace, &env::temp_dir())?;
-        saved.try_for_each(|records| self.destination.write(records?, &[]))
+        saved.try_for_each(|records| self.destination.write(records?, Vec::new()))
     }
 
     /// Makes the destination's keys what the cluster's are now. Returns how many exist.
-    pub fn copy_keys(&mut self, mut keys: &[Bytes]) -> Result<usize> {
-        let mut found = 0;
+    pub fn copy_keys(&mut self, keys: &[Bytes]) -> Result<usize> {
+        let keys = Vec::from_iter(keys.iter().filter(|key| is_copied(key)).cloned());
+        let (mut keys, mut found) = (&keys[..], 0);
         while let Some(keys) = self.batcher.take(&mut keys) {
             let slots = Vec::from_iter(keys.iter().map(|key| key_slot(key)));
             let replies = self.source.pipeline(&slots, |index, connection| {
@@ -72,9 +108,18 @@ impl Exporter<'_> {
             }
             found += records.len();
             self.batcher.observe(&records);
-            self.destination.write(records, &gone)?;
+            self.destination.write(records, gone)?;
         }
         Ok(found)
+    }
+
+    /// Once all has been copied. `nodes`: those of a destination that is not Tenure.
+    pub fn confirm(&mut self, nodes: &mut [Node]) -> Result<()> {
+        self.source.confirm()?;
+        match &mut self.destination {
+            Destination::Tenure(cluster, _) => cluster.confirm(),
+            Destination::Foreign(..) => nodes.iter_mut().try_for_each(Node::confirm),
+        }
     }
 
     fn record_of(&mut self, key: &Bytes, dump: &Value) -> Result<Option<Record>> {

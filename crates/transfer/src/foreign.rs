@@ -1,103 +1,108 @@
 //! Writing records into Valkey or Redis, with ordinary commands.
 //!
-//! A lost connection ends the export. What was sent on it could still land on a later write, and nothing there would stop it.
+//! S86: keys are watched before they are written, so a write that arrives late lands on no later one. A connection that is lost
+//! with a write unanswered ends the export.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::sync::{Arc, Mutex};
+use std::hash::{BuildHasher, RandomState};
+use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use tenure_commands::{Database, STRING, has_own_deadline, rebuild};
+use tenure_commands::{Database, STRING, may_have_field_deadlines, rebuild};
 use tenure_resp::{Value, key_slot};
 
 use crate::cluster::PATIENCE;
-use crate::connection::{Connection, Endpoint, printable};
-use crate::follow::lock;
+use crate::connection::{Connection, printable};
+use crate::node::Node;
 use crate::parts::{is_large, parts_of, staging_prefix};
+use crate::permit::Permit;
 use crate::record::Record;
-use crate::slot_map::SlotMap;
 
-/// With a library's name, the catalog's field that has its text.
-const LIBRARY: &[u8] = b"library ";
 /// On one connection.
 const MOST_UNANSWERED_BYTES: usize = 256 << 10;
+/// A server's time to watch them grows with the square.
+const MOST_KEYS_AT_ONCE: usize = 64;
 
 pub(crate) struct Foreign {
-    seed: Endpoint,
-    /// `None` if it is not a cluster.
-    slots: Option<SlotMap>,
+    /// The server, or each primary of a cluster.
+    nodes: Vec<Node>,
     pipes: BTreeMap<(String, Database), Pipe>,
-    /// The names of those that any clone has loaded.
-    libraries: Arc<Mutex<Vec<Vec<u8>>>>,
+    pub permit: Permit,
 }
 
 /// A client of the same servers, with connections of its own.
 impl Clone for Foreign {
     fn clone(&self) -> Foreign {
-        Foreign { libraries: self.libraries.clone(), ..Foreign::new(self.seed.clone(), self.slots.clone()) }
+        Foreign { permit: self.permit.clone(), ..Foreign::new(self.nodes.clone()) }
     }
 }
 
 impl Foreign {
-    pub fn new(seed: Endpoint, slots: Option<SlotMap>) -> Foreign {
-        Foreign { seed, slots, pipes: BTreeMap::new(), libraries: Arc::default() }
+    pub fn new(nodes: Vec<Node>) -> Foreign {
+        Foreign { nodes, pipes: BTreeMap::new(), permit: Permit::default() }
+    }
+
+    pub fn primaries(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.endpoint.address.clone()).collect()
+    }
+
+    /// Runs a command that has no key.
+    pub fn ask(&mut self, primary: &str, command: &[&[u8]]) -> Result<Value> {
+        self.drop_closed_pipes()?;
+        let Pipe { connection, .. } = self.pipe_to(primary.into(), Database::MAIN)?;
+        connection.queue(command);
+        connection.receive()
+    }
+
+    /// A server may close a connection that is idle. All that was sent on it has been answered, so another can take its place.
+    fn drop_closed_pipes(&mut self) -> Result<()> {
+        let count = self.pipes.len();
+        self.pipes.retain(|_, Pipe { connection, unanswered, .. }| {
+            assert!(unanswered.is_empty(), "a write that failed has ended the export");
+            connection.queue(&["PING"]);
+            connection.flush().is_ok()
+        });
+        self.pipes.retain(|_, pipe| pipe.connection.receive().is_ok());
+        if self.pipes.len() < count { self.nodes.iter_mut().try_for_each(Node::confirm) } else { Ok(()) }
     }
 
     /// Each key is replaced in one step.
     pub fn write(&mut self, records: &[Record], gone: &[Bytes]) -> Result<()> {
+        self.drop_closed_pipes()?;
+        let permit = self.permit.clone();
         for record in records {
-            match Database::of(&record.key) {
-                (Database::SYSTEM, _) => self.load_functions(Some(record))?,
-                (database, key) => self
-                    .pipe_for(database, key)?
-                    .put(&Record { key: record.key.slice_ref(key), ..record.clone() })?,
-            }
+            let (database, key) = Database::of(&record.key);
+            let record = Record { key: record.key.slice_ref(key), ..record.clone() };
+            let pipe = self.pipe_for(database, key)?;
+            let change = pipe.prepare(&record, &permit)?;
+            pipe.add(change);
         }
         for stored in gone {
-            match Database::of(stored) {
-                (Database::SYSTEM, _) => self.load_functions(None)?,
-                (database, key) => self.pipe_for(database, key)?.send(stored, &[b"UNLINK", key])?,
-            }
+            let (database, key) = Database::of(stored);
+            let mut change = Change { key: stored.slice_ref(key), commands: Vec::new() };
+            change.push(&[b"UNLINK", key]);
+            self.pipe_for(database, key)?.add(change);
         }
-        self.pipes.values_mut().try_for_each(|pipe| pipe.connection.flush())?;
-        self.pipes.values_mut().try_for_each(Pipe::settle)
-    }
-
-    pub fn keep_alive(&mut self) -> Result<()> {
-        self.pipes.values_mut().try_for_each(|pipe| pipe.connection.call(&["PING"]).map(drop))
-    }
-
-    /// Gives every primary the catalog's libraries, and deletes those that only an earlier catalog had.
-    fn load_functions(&mut self, catalog: Option<&Record>) -> Result<()> {
-        let (mut libraries, what) = (BTreeMap::new(), Bytes::from("a library of functions"));
-        if let Some(Record { kind, value, .. }) = catalog {
-            rebuild(b"", *kind, &parts_of(value).unwrap_or(vec![value.clone()]), &mut |command| {
-                let fields = command[2..].as_chunks().0.iter();
-                libraries.extend(
-                    fields.filter_map(|[name, text]| {
-                        Some((name.strip_prefix(LIBRARY)?.to_vec(), text.to_vec()))
-                    }),
-                );
-                anyhow::Ok(())
-            })?;
-        }
-        let earlier = std::mem::replace(&mut *lock(&self.libraries), libraries.keys().cloned().collect());
-        let primaries = self.slots.as_ref().map_or([&self.seed.address[..]].into(), SlotMap::nodes);
-        for address in Vec::from_iter(primaries.into_iter().map(String::from)) {
-            let pipe = self.pipe_to(address, Database::MAIN)?;
-            for name in earlier.iter().filter(|&name| !libraries.contains_key(name)) {
-                pipe.send(&what, &[b"FUNCTION", b"DELETE", name])?;
+        let (mut left, mut progressed_at) = (usize::MAX, Instant::now());
+        while left > 0 {
+            self.pipes.values_mut().try_for_each(|pipe| pipe.advance(&permit))?;
+            self.pipes.values_mut().try_for_each(Pipe::settle)?;
+            if std::mem::replace(&mut left, self.pipes.values().map(Pipe::unwritten).sum()) > left {
+                progressed_at = Instant::now();
             }
-            libraries
-                .values()
-                .try_for_each(|text| pipe.send(&what, &[b"FUNCTION", b"LOAD", b"REPLACE", text]))?;
+            ensure!(
+                progressed_at.elapsed() < PATIENCE,
+                "others have kept writing the same keys at the destination for {PATIENCE:?}; stop them"
+            );
         }
         Ok(())
     }
 
     fn pipe_for(&mut self, database: Database, key: &[u8]) -> Result<&mut Pipe> {
-        let address = self.slots.as_ref().map_or(&self.seed.address[..], |slots| slots.owner(key_slot(key)));
+        let Node { endpoint, slots, .. } = &self.nodes[0];
+        let address = slots.as_ref().map_or(&endpoint.address[..], |slots| slots.owner(key_slot(key)));
         self.pipe_to(address.to_owned(), database)
     }
 
@@ -105,14 +110,35 @@ impl Foreign {
         Ok(match self.pipes.entry((address, database)) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let mut connection = Connection::open(&self.seed.at(&entry.key().0))?;
+                let mut connection = Connection::open(&self.nodes[0].endpoint.at(&entry.key().0))?;
                 connection.wait_up_to(PATIENCE)?;
                 if database != Database::MAIN {
                     connection.call(&["SELECT", &database.number().to_string()])?;
                 }
-                entry.insert(Pipe { connection, unanswered: Vec::new(), unanswered_bytes: 0 })
+                entry.insert(Pipe {
+                    connection,
+                    unanswered: Vec::new(),
+                    unanswered_bytes: 0,
+                    is_clustered: self.nodes[0].slots.is_some(),
+                    waiting: BTreeMap::new(),
+                    watched: Vec::new(),
+                    sent: Vec::new(),
+                    at_once: MOST_KEYS_AT_ONCE,
+                })
             }
         })
+    }
+}
+
+/// What replaces or deletes one key, inside a transaction.
+struct Change {
+    key: Bytes,
+    commands: Vec<Vec<Vec<u8>>>,
+}
+
+impl Change {
+    fn push(&mut self, command: &[&[u8]]) {
+        self.commands.push(command.iter().map(|word| word.to_vec()).collect());
     }
 }
 
@@ -121,63 +147,126 @@ struct Pipe {
     /// The key that each command is for.
     unanswered: Vec<Bytes>,
     unanswered_bytes: usize,
+    is_clustered: bool,
+    /// By slot, if a transaction can have only one.
+    waiting: BTreeMap<u16, Vec<Change>>,
+    watched: Vec<Change>,
+    /// Those of the transaction that is unanswered.
+    sent: Vec<Change>,
+    /// How many the next transaction may have.
+    at_once: usize,
 }
 
 impl Pipe {
-    fn put(&mut self, record @ Record { key, kind, deadline_ms, value }: &Record) -> Result<()> {
-        let deadline =
-            (*deadline_ms != 0 && has_own_deadline(*kind)).then(|| deadline_ms.to_string().into_bytes());
+    /// Builds a large collection under another name.
+    fn prepare(&mut self, record: &Record, permit: &Permit) -> Result<Change> {
+        let Record { key, kind, deadline_ms, value } = record;
+        let malformed = || format!("the value of \"{}\" is malformed", key.escape_ascii());
+        let parts = is_large(record).then(|| parts_of(value).with_context(malformed)).transpose()?;
+        let entry = tenure_commands::Entry {
+            kind: *kind,
+            deadline_ms: Some(*deadline_ms).filter(|&ms| ms != 0),
+            value: parts.iter().flatten().last().unwrap_or(value),
+        };
+        let deadline = entry.own_deadline_ms().map(|ms| ms.to_string().into_bytes());
+        let mut change = Change { key: key.clone(), commands: Vec::new() };
         if *kind == STRING {
-            return match deadline {
-                Some(deadline) => self.send(key, &[b"SET", key, value, b"PXAT", &deadline]),
-                None => self.send(key, &[b"SET", key, value]),
-            };
+            match deadline {
+                Some(deadline) => change.push(&[b"SET", key, value, b"PXAT", &deadline]),
+                None => change.push(&[b"SET", key, value]),
+            }
+            return Ok(change);
         }
-        if is_large(record) {
+        change.push(&[b"UNLINK", key]);
+        if let Some(parts) = parts {
             // The same in every run, so that the next removes what a stopped one has left.
             let staging = [staging_prefix(key_slot(key)).as_bytes(), key].concat();
-            let parts = parts_of(value)
-                .with_context(|| format!("the value of \"{}\" is malformed", key.escape_ascii()))?;
-            self.send(key, &[b"UNLINK", &staging])?;
-            rebuild(&staging, *kind, &parts, &mut |command| self.send(key, command))?;
+            let mut stage = |command: &[&[u8]]| permit.check().and_then(|()| self.send(key, command));
+            stage(&[b"UNLINK", &staging])?;
+            change.push(&[b"RENAME", &staging, key]);
+            if may_have_field_deadlines(*kind) {
+                // This field keeps the key there to be renamed, should all the others expire.
+                let anchor = format!("tenure:{:x}", RandomState::new().hash_one(()));
+                stage(&[b"HSET", &staging, anchor.as_bytes(), b""])?;
+                change.push(&[b"HDEL", key, anchor.as_bytes()]);
+            }
+            rebuild(&staging, *kind, &parts, &mut stage)?;
             self.settle()?;
-            self.begin_replacing(key)?;
-            self.send(key, &[b"RENAME", &staging, key])?;
         } else {
-            self.begin_replacing(key)?;
-            rebuild(key, *kind, &[value], &mut |command| self.send(key, command))?;
+            rebuild(key, *kind, &[value], &mut |command| {
+                change.push(command);
+                anyhow::Ok(())
+            })?;
         }
-        deadline.map_or(Ok(()), |deadline| self.send(key, &[b"PEXPIREAT", key, &deadline]))?;
-        self.send(key, &[b"EXEC"])
+        deadline.inspect(|deadline| change.push(&[b"PEXPIREAT", key, deadline]));
+        Ok(change)
     }
 
-    fn begin_replacing(&mut self, key: &Bytes) -> Result<()> {
-        self.send(key, &[b"MULTI"])?;
-        self.send(key, &[b"UNLINK", key])
+    fn add(&mut self, change: Change) {
+        let slot = if self.is_clustered { key_slot(&change.key) } else { 0 };
+        self.waiting.entry(slot).or_default().push(change);
     }
 
-    fn send(&mut self, key: &Bytes, command: &[&[u8]]) -> Result<()> {
+    fn unwritten(&self) -> usize {
+        self.watched.len() + self.waiting.values().map(Vec::len).sum::<usize>()
+    }
+
+    /// Sends the changes that are watched, and watches the next.
+    fn advance(&mut self, permit: &Permit) -> Result<()> {
+        assert!(self.unanswered.is_empty(), "S86: the keys are watched before the permit is checked");
+        permit.check()?;
+        let watched = std::mem::take(&mut self.watched);
+        if let Some(first) = watched.first() {
+            self.send(&first.key, &["MULTI"])?;
+            for Change { key, commands } in &watched {
+                commands.iter().try_for_each(|command| self.send(key, command))?;
+            }
+            let key = first.key.clone();
+            self.sent = watched;
+            self.send(&key, &["EXEC"])?;
+        }
+        if let Some(mut slot) = self.waiting.first_entry() {
+            let kept = slot.get().len().saturating_sub(self.at_once);
+            self.watched = if kept == 0 { slot.remove() } else { slot.get_mut().split_off(kept) };
+            let keys = self.watched.iter().map(|change| change.key.clone());
+            let command = Vec::from_iter([Bytes::from("WATCH")].into_iter().chain(keys));
+            self.send(&command[1], &command)?;
+        }
+        self.connection.flush()
+    }
+
+    fn send(&mut self, key: &Bytes, command: &[impl AsRef<[u8]>]) -> Result<()> {
         self.connection.queue(command);
         self.unanswered.push(key.clone());
-        self.unanswered_bytes += command.iter().map(|word| word.len()).sum::<usize>();
+        self.unanswered_bytes += command.iter().map(|word| word.as_ref().len()).sum::<usize>();
         if self.unanswered_bytes > MOST_UNANSWERED_BYTES { self.settle() } else { Ok(()) }
     }
 
     fn settle(&mut self) -> Result<()> {
         self.unanswered_bytes = 0;
-        for key in self.unanswered.drain(..) {
-            let reply = self.connection.receive()?;
-            for reply in reply.as_array().unwrap_or(std::slice::from_ref(&reply)) {
-                if let Value::Error(text) = reply {
-                    bail!(
-                        "{} refused \"{}\": {}",
-                        self.connection.address(),
-                        key.escape_ascii(),
-                        printable(text)
-                    );
+        for key in std::mem::take(&mut self.unanswered) {
+            // Only `EXEC` is answered with an array or null.
+            match self.connection.receive()? {
+                Value::Array(replies) => {
+                    let sent = std::mem::take(&mut self.sent);
+                    let keys = sent.iter().flat_map(|change| change.commands.iter().map(|_| &change.key));
+                    keys.zip(&replies).try_for_each(|(key, reply)| self.insist_on_success(key, reply))?;
+                    self.at_once = MOST_KEYS_AT_ONCE.min(2 * self.at_once);
                 }
+                // A watched key has expired, or been written.
+                Value::Null => {
+                    self.at_once = self.at_once.div_ceil(2);
+                    std::mem::take(&mut self.sent).into_iter().for_each(|change| self.add(change));
+                }
+                reply => self.insist_on_success(&key, &reply)?,
             }
         }
+        ensure!(self.sent.is_empty(), "the reply to EXEC is malformed");
         Ok(())
+    }
+
+    fn insist_on_success(&self, key: &[u8], reply: &Value) -> Result<()> {
+        let Value::Error(text) = reply else { return Ok(()) };
+        bail!("{} refused \"{}\": {}", self.connection.address(), key.escape_ascii(), printable(text))
     }
 }

@@ -2,11 +2,12 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use tenure_tls::Trust;
 use tenure_verbs::read_password;
 
-use crate::connection::Endpoint;
+use crate::cluster::{is_tenure, pool_of};
+use crate::connection::{Connection, Endpoint};
 use crate::copier::Copier;
 use crate::destination::{Existing, Loader, open_destination};
 use crate::follow::{CutOver, Follower};
@@ -52,13 +53,22 @@ pub fn run(args: Args) -> Result<()> {
     let password = args.from_password_file.as_deref().map(read_password).transpose()?;
     let (name, own) = (args.from_tls_name.as_deref(), args.from_tls_cert.zip(args.from_tls_key));
     let trust = args.from_tls_ca.map(|path| Trust::presenting(&path, name, own)).transpose()?;
-    let nodes = Node::discover(&Endpoint { address: args.from, user: args.from_user, password, trust })?;
+    let seed = Endpoint { address: args.from, user: args.from_user, password, trust };
+    let mut source = Connection::open(&seed)?;
+    if is_tenure(&mut source)? {
+        open_destination(args.options.endpoint()?, pool_of(&mut source)?, true, "")?;
+        // Its INFO does not list its databases, or show that it is whole.
+        bail!("{} is a Tenure; copy it with `tenure export --to`", seed.address);
+    }
+    drop(source);
+    let nodes = Node::discover(&seed)?;
     let advice = match args.follow {
         // A key that is here already could be one that the source has since deleted.
         true => "--follow needs an empty one",
         false => "pass --overwrite to replace those of the same name",
     };
-    let mut copier = Copier::new(open_destination(args.options.endpoint()?, args.overwrite, advice)?, nodes);
+    let mut copier =
+        Copier::new(open_destination(args.options.endpoint()?, None, args.overwrite, advice)?, nodes);
 
     let existing = match (args.overwrite, args.follow) {
         (true, _) => Existing::Replaced,
@@ -71,6 +81,7 @@ pub fn run(args: Args) -> Result<()> {
             .for_all_keys(args.options.jobs, |copier, job| loader.omit(copier.copy(&job, &loader)?.omissions))
             .and_then(|()| copier.finish(&loader))
             .and_then(|()| copier.confirm())
+            .and_then(|()| copier.cluster.confirm())
             .context("the import is incomplete, and must be run again with --overwrite")?;
         loader.summarise("Imported");
         return loader.finish();
@@ -79,6 +90,7 @@ pub fn run(args: Args) -> Result<()> {
     Follower::subscribe(&copier, &loader, cut_over)?
         .run(&mut copier, args.options.jobs)
         .and_then(|()| copier.finish(&loader))
+        .and_then(|()| copier.cluster.confirm())
         .context(
             "do not cut over: the cluster is not a whole copy, and must be emptied for another import",
         )?;

@@ -3,6 +3,7 @@
 //! Tenure commits a batch with one append for each partition in it. In `SCAN` order that is one append a key,
 //! so many names are listed ahead and sorted by slot.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::mpsc::{IntoIter, sync_channel};
 use std::thread::Scope;
@@ -30,10 +31,9 @@ pub(crate) struct Place {
 impl Place {
     /// The key as the cluster stores it.
     pub fn stored(self, key: &Bytes) -> Bytes {
-        if self.database == Database::MAIN {
-            key.clone()
-        } else {
-            self.database.stored(key).into_owned().into()
+        match self.database.stored(key) {
+            Cow::Borrowed(_) => key.clone(),
+            Cow::Owned(stored) => stored.into(),
         }
     }
 }

@@ -47,6 +47,11 @@ impl Node {
         addresses.into_iter().map(open).collect()
     }
 
+    /// For a destination.
+    pub fn forbid_flushes(&mut self) {
+        self.data_set.forbids_flushes = true;
+    }
+
     /// An error unless the node is whole, and still has the data set and the slots that it was found with.
     pub fn confirm(&mut self) -> Result<()> {
         let slots = self.slots.clone();
@@ -58,7 +63,7 @@ impl Node {
 
     /// Runs `read`, again on a new connection if the last one is lost.
     pub fn using<T>(&mut self, mut read: impl FnMut(&mut Source) -> Result<T>) -> Result<T> {
-        let deadline = Instant::now() + PATIENCE;
+        let mut first_failure = None;
         loop {
             let error = match self.connected().and_then(&mut read) {
                 Ok(value) => return Ok(value),
@@ -68,7 +73,7 @@ impl Node {
             if !error.is::<Disconnected>() {
                 return Err(error);
             }
-            if Instant::now() >= deadline {
+            if first_failure.get_or_insert_with(Instant::now).elapsed() >= PATIENCE {
                 return Err(error).with_context(|| format!("gave up after {PATIENCE:?}"));
             }
             sleep(RETRY_PAUSE);
@@ -76,8 +81,9 @@ impl Node {
     }
 
     fn connected(&mut self) -> Result<&mut Source> {
-        let source = self.source.take().map_or_else(|| Source::open(&self.endpoint), Ok)?;
+        let mut source = self.source.take().map_or_else(|| Source::open(&self.endpoint), Ok)?;
         self.data_set.confirm_same(&source.data_set, &self.endpoint.address)?;
+        source.data_set.forbids_flushes = self.data_set.forbids_flushes;
         Ok(self.source.insert(source))
     }
 }

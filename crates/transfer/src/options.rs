@@ -5,14 +5,14 @@ use bytesize::ByteSize;
 use tenure_tls::TrustArgs;
 use tenure_verbs::read_password;
 
-use crate::connection::Endpoint;
+use crate::connection::{Connection, Endpoint};
 
 /// The flags that all the commands take.
 #[derive(clap::Args)]
 pub(crate) struct Options {
-    /// Any compute node of the Tenure cluster
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7000")]
-    cluster: String,
+    /// Any compute nodes of the Tenure cluster, of which one must answer
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', default_value = "127.0.0.1:7000")]
+    cluster: Vec<String>,
     /// A file whose first line is the cluster's client password
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
@@ -30,14 +30,19 @@ pub(crate) struct Options {
 }
 
 impl Options {
+    /// The first node that answers, or else the last.
     pub fn endpoint(&self) -> Result<Endpoint> {
         let password = self.password_file.as_deref().map(read_password).transpose()?;
-        Ok(Endpoint {
-            address: self.cluster.clone(),
+        let (last, others) = self.cluster.split_last().context("--cluster names no node")?;
+        let last = Endpoint {
+            address: last.trim().to_owned(),
             user: self.user.clone(),
             password,
             trust: self.trust.load()?,
-        })
+        };
+        let answering =
+            others.iter().map(|address| last.at(address.trim())).find(|node| Connection::open(node).is_ok());
+        Ok(answering.unwrap_or(last))
     }
 }
 

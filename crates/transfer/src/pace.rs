@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressStyle};
 
-use crate::record::Record;
+use crate::record::{Record, count_keys};
 
 const BATCH_BYTES: usize = 64 * 1024;
 /// A key costs a node about this much work however small it is.
@@ -81,7 +81,7 @@ impl Pace {
 
     /// Counts a batch, here and in `tally`, and returns when the rate will have paid for it.
     pub fn charge(&self, records: &[Record], tally: &mut Tally) -> Instant {
-        let (keys, bytes) = (records.len() as u64, records.iter().map(Record::size).sum::<usize>() as u64);
+        let (keys, bytes) = (count_keys(records), records.iter().map(Record::size).sum::<usize>() as u64);
         self.pay(keys, bytes, cost(records), tally)
     }
 

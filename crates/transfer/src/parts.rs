@@ -16,8 +16,8 @@ use anyhow::{Context, Result};
 use bytes::{Buf, Bytes};
 use tempfile::SpooledTempFile;
 use tenure_collections::{Collection, Inline, VERSION};
-use tenure_commands::STRING;
-use tenure_resp::{Value, key_slot};
+use tenure_commands::{Database, STRING};
+use tenure_resp::{Value, key_slot, tag_of};
 
 use crate::cluster::Cluster;
 use crate::destination::Existing;
@@ -109,22 +109,21 @@ pub(crate) fn parts_of(value: &Bytes) -> Option<Vec<Bytes>> {
     Some(parts)
 }
 
-/// The start of a staging key in this slot.
+/// The start of a staging key in this slot of Valkey, which cannot hide one.
 pub(crate) fn staging_prefix(slot: u16) -> String {
-    let tag =
-        (0_u32..).find(|tag| key_slot(tag.to_string().as_bytes()) == slot).expect("every slot has a number");
-    format!("tenure:loading:{{{tag}}}:")
+    format!("tenure:loading:{{{}}}:", tag_of(slot))
 }
 
 fn staging_key(slot: u16) -> Bytes {
-    format!("{}{:x}", staging_prefix(slot), RandomState::new().hash_one(())).into()
+    Database::own_key(tag_of(slot), &format!("loading:{:x}", RandomState::new().hash_one(())))
 }
 
 /// Returns what `TENURE.LOAD` would have answered.
 pub(crate) fn load(cluster: &mut Cluster, record: &Record, existing: Existing, pace: &Pace) -> Result<Value> {
     let malformed = || format!("the value of \"{}\" is malformed", record.key.escape_ascii());
     let slot = key_slot(&record.key);
-    if existing == Existing::Kept {
+    // `EXISTS` takes a name in database 0.
+    if existing == Existing::Kept && Database::is_ordinary(&record.key) {
         let found =
             cluster.pipeline(&[slot], |_, connection| connection.queue(&[b"EXISTS", &record.key[..]]))?;
         if found == [Value::Integer(1)] {

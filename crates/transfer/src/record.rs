@@ -1,4 +1,5 @@
 use bytes::Bytes;
+use tenure_commands::Database;
 
 /// One key, as it was at one instant.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -9,6 +10,20 @@ pub(crate) struct Record {
     pub deadline_ms: u64,
     /// In Tenure's stored form, except that a collection has no pages, and may be a [bundle](crate::parts).
     pub value: Bytes,
+}
+
+/// Whether it is a client's key, and not one of the cluster's own.
+pub(crate) fn is_data(key: &[u8]) -> bool {
+    Database::of(key).0 != Database::SYSTEM
+}
+
+/// Of the cluster's own keys, only the catalog means anything elsewhere.
+pub(crate) fn is_copied(key: &[u8]) -> bool {
+    is_data(key) || key == Database::catalog_key()
+}
+
+pub(crate) fn count_keys(records: &[Record]) -> u64 {
+    records.iter().filter(|record| is_data(&record.key)).count() as u64
 }
 
 impl Record {

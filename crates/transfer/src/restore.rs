@@ -8,9 +8,11 @@ use anyhow::{Context, Result};
 use indicatif::HumanCount;
 
 use crate::archive::Reader;
+use crate::catalog::Catalog;
 use crate::destination::{Existing, Loader, open_destination};
 use crate::options::Options;
 use crate::pace::{Pace, progress_bar};
+use crate::record::count_keys;
 use crate::workers::run_jobs;
 
 #[derive(clap::Args)]
@@ -42,10 +44,10 @@ pub fn run(args: Args) -> Result<()> {
     let cluster = if args.check {
         None
     } else {
-        Some(open_destination(args.options.endpoint()?, may_hold_keys, advice)?)
+        Some(open_destination(args.options.endpoint()?, None, may_hold_keys, advice)?)
     };
     let keys = check(&file).with_context(unusable)?;
-    let Some(cluster) = cluster else {
+    let Some(mut cluster) = cluster else {
         eprintln!("{} is whole, and holds {} keys", args.file.display(), HumanCount(keys));
         return Ok(());
     };
@@ -57,9 +59,15 @@ pub fn run(args: Args) -> Result<()> {
         _ => Existing::Unexpected,
     };
     let loader = Loader::new(Pace::new(args.options.rate, keys), existing);
-    run_jobs(args.options.jobs, &cluster, Reader::new(file)?, |cluster, records| {
+    let flag = if args.overwrite { "--overwrite" } else { "--only-missing" };
+    run_jobs(args.options.jobs, &cluster, Reader::new(file)?, |cluster, mut records| {
+        if let Some(catalog) = Catalog::take_from(&mut records)? {
+            loader.omit_others(loader.load_catalog(cluster, &catalog)?)?;
+        }
         loader.omit(loader.load(cluster, records)?)
-    })?;
+    })
+    .and_then(|()| cluster.confirm())
+    .with_context(|| format!("the restore is incomplete, and must be run again with {flag}"))?;
     loader.summarise(if args.only_missing { "Offered" } else { "Restored" });
     loader.finish()
 }
@@ -67,5 +75,5 @@ pub fn run(args: Args) -> Result<()> {
 /// Reads the whole file, so that a bad one is refused before anything is written. Returns its number of keys.
 fn check(file: &File) -> Result<u64> {
     let bar = progress_bar(file.metadata()?.len(), "checking {wide_bar} {bytes}/{total_bytes}");
-    Reader::new(bar.wrap_read(file))?.map(|records| Ok(records?.len() as u64)).sum()
+    Reader::new(bar.wrap_read(file))?.map(|records| Ok(count_keys(&records?))).sum()
 }

@@ -9,14 +9,16 @@ use bytes::Bytes;
 use tenure_commands::{Database, HASH, STREAM, STRING, Unparsed, encode_whole, type_named, whole_read};
 use tenure_resp::{Element, Value, key_slot};
 
+use crate::cluster::PATIENCE;
 use crate::connection::{Connection, Endpoint, printable};
 use crate::deadlines::{Lag, SourceTime};
+use crate::libraries::{self, Libraries};
 use crate::listing::Place;
 use crate::parts::Sheaves;
 use crate::record::{Omission, Record};
-use crate::source_hash::SourceHash;
-use crate::spill;
+use crate::source_hash::{GONE, SourceHash};
 use crate::wholeness::DataSet;
+use crate::{ranges, spill};
 
 const SCAN_KEYS: &str = "1000";
 /// Stands for the present where a source gives only the time left. Zero would mean no deadline.
@@ -29,6 +31,10 @@ const HASH_ATTEMPTS: usize = 4;
 const FIELDS_AT_ONCE: usize = 4096;
 /// What `HPEXPIRETIME` answers for a field that exists and has no deadline.
 const LASTING: i64 = -1;
+
+/// Some keys' deadlines, and the unparsed reply to a command on them, at one instant. A deadline is `None` if the key is
+/// gone, and 0 if it has none.
+type Reading = (Vec<Option<u64>>, Bytes);
 
 pub(crate) struct Source {
     pub connection: Connection,
@@ -50,6 +56,8 @@ pub(crate) struct Batch {
 impl Source {
     pub fn open(endpoint: &Endpoint) -> Result<Source> {
         let mut connection = Connection::open(endpoint)?;
+        // To ask again would only make a busy server do the work twice.
+        connection.wait_up_to(PATIENCE)?;
         let data_set = DataSet::of(&mut connection)?;
         let known = connection.call(&["COMMAND", "INFO", "PEXPIRETIME", "HPEXPIRETIME"])?;
         let Some([absolute, fields]) = known.as_array() else {
@@ -75,22 +83,20 @@ impl Source {
         Ok(self)
     }
 
-    /// The text of each library of functions, by its name.
-    pub fn libraries(&mut self) -> Result<Vec<(Bytes, Bytes)>> {
-        self.connection.queue(&["FUNCTION", "LIST", "WITHCODE"]);
+    pub fn libraries(&mut self) -> Result<Libraries> {
+        self.connection.queue(&libraries::LIST);
         let reply = self.connection.receive()?;
-        if matches!(&reply, Value::Error(text) if text.starts_with(b"NOPERM")) {
-            eprintln!("Any functions are not imported, since the source's user may not run FUNCTION LIST.");
+        // Before Redis 7 there is neither the command nor the count, and a user needs the right only if there are some.
+        if matches!(reply, Value::Error(_))
+            && self
+                .connection
+                .report(&["INFO", "memory"])?
+                .field("number_of_libraries")
+                .is_none_or(|count| count == "0")
+        {
+            return Ok(Libraries::new());
         }
-        let library = |fields: &Value| {
-            let pairs = fields.as_array()?.as_chunks().0;
-            let field =
-                |name| pairs.iter().find(|[own, _]| own.as_text() == Some(name))?[1].as_bytes().cloned();
-            field("library_name").zip(field("library_code"))
-        };
-        // Before Redis 7, it is an unknown command.
-        let libraries = reply.as_array().unwrap_or_default().iter().map(library);
-        libraries.collect::<Option<_>>().context("the reply to FUNCTION LIST is malformed")
+        libraries::parse(&reply)
     }
 
     /// The number of each database that holds keys, and how many.
@@ -168,7 +174,7 @@ impl Source {
         for _ in 0..HASH_ATTEMPTS {
             hashes = self.read_hashes(&hashes, &mut batch)?;
         }
-        hashes.into_iter().for_each(|key| batch.omit(key, "it kept losing fields while it was read"));
+        hashes.into_iter().for_each(|key| batch.omit(key, "it kept being replaced while it was read"));
         Ok(batch)
     }
 
@@ -226,8 +232,7 @@ impl Source {
     }
 
     fn read_collections(&mut self, keys: &[(Bytes, u8)], batch: &mut Batch) -> Result<()> {
-        let groups = Vec::from_iter(keys.iter().map(|(key, _)| std::slice::from_ref(key)));
-        let replies = self.with_deadlines(&groups, |group| whole_read(keys[group].1, &keys[group].0))?;
+        let replies = self.read_whole(keys)?;
         for ((key, kind), (deadlines, reply)) in keys.iter().cloned().zip(replies) {
             let Some(deadline_ms) = deadlines[0] else { continue };
             match Sheaves::gather(|emit| encode_whole(kind, Unparsed(&reply), emit))? {
@@ -242,14 +247,42 @@ impl Source {
         Ok(())
     }
 
-    /// Returns the keys to read again. Their fields' deadlines take a second round trip, and a field that is gone by
-    /// then may have expired: copied as it was read, it would last for ever.
+    /// Each collection, as [`whole_read`] gives it.
+    fn read_whole(&mut self, keys: &[(Bytes, u8)]) -> Result<Vec<Reading>> {
+        keys.iter().for_each(|(key, kind)| self.connection.queue(&[ranges::length_command(*kind), key]));
+        let lengths = keys.iter().map(|_| self.connection.receive()).collect::<Result<Vec<_>>>()?;
+        let (mut readings, mut others) = (Vec::new(), Vec::new());
+        for ((key, kind), length) in keys.iter().zip(lengths) {
+            let length = length.as_integer().filter(|&length| ranges::suit(*kind, length));
+            let reading = length.map_or(Ok(None), |length| self.read_in_ranges(key, *kind, length))?;
+            others.extend(reading.is_none().then_some((key, *kind)));
+            readings.push(reading);
+        }
+        let groups = Vec::from_iter(others.iter().map(|&(key, _)| std::slice::from_ref(key)));
+        let mut rest = self.with_deadlines(&groups, |at| whole_read(others[at].1, others[at].0))?.into_iter();
+        Ok(readings.into_iter().filter_map(|reading| reading.or_else(|| rest.next())).collect())
+    }
+
+    /// `None` unless the source shows that the key has not changed meanwhile.
+    fn read_in_ranges(&mut self, key: &Bytes, kind: u8, length: i64) -> Result<Option<Reading>> {
+        self.connection.queue(&[b"WATCH", &key[..]]);
+        if let Value::Error(_) = self.connection.receive()? {
+            return Ok(None);
+        }
+        let whole = ranges::read(&mut self.connection, kind, key, length)?;
+        let count = |_| vec![ranges::length_command(kind), key];
+        let unchanged = self.transact(&[std::slice::from_ref(key)], count)?.remove(0);
+        // The length was read before the watch began.
+        let unchanged = unchanged.filter(|(_, last)| last[..] == *format!(":{length}\r\n").as_bytes());
+        Ok(unchanged.map(|(deadlines, _)| deadlines).zip(whole))
+    }
+
+    /// Fields' deadlines take a second round trip, and a field that is gone by then is left out. Returns the keys to read
+    /// again: those that have lost every field, and so may have been replaced.
     fn read_hashes(&mut self, keys: &[Bytes], batch: &mut Batch) -> Result<Vec<Bytes>> {
         let mut hashes = Vec::new();
-        let groups: Vec<_> = keys.chunks(1).collect();
-        for (key, (deadlines, reply)) in
-            keys.iter().cloned().zip(self.with_deadlines(&groups, |group| whole_read(HASH, &keys[group]))?)
-        {
+        let kinds = Vec::from_iter(keys.iter().map(|key| (key.clone(), HASH)));
+        for (key, (deadlines, reply)) in keys.iter().cloned().zip(self.read_whole(&kinds)?) {
             let Some(deadline_ms) = deadlines[0] else { continue };
             if reply.starts_with(b"-WRONGTYPE") {
                 batch.omit(key, TYPE_CHANGED);
@@ -272,13 +305,19 @@ impl Source {
             for count in counts {
                 let reply = self.receive()?;
                 let known = reply.as_array().unwrap_or_default().iter();
-                let known = known.map_while(|ms| ms.as_integer().filter(|&ms| ms >= LASTING));
-                let known = Vec::from_iter(known.map(|ms| ms.max(0).to_le_bytes()));
+                let known = known
+                    .map_while(Value::as_integer)
+                    .map(|ms| if ms < LASTING { GONE } else { ms.max(0) as u64 });
+                let known = Vec::from_iter(known.map(u64::to_le_bytes));
                 is_whole &= known.len() == count;
                 deadlines.write_all(known.as_flattened()).with_context(spill::no_room)?;
             }
             hash.field_deadlines = spill::contents(deadlines).with_context(spill::no_room)?;
-            if is_whole { batch.hashes.push(hash) } else { changed.push(hash.key) }
+            if is_whole && hash.fields().next().is_some() {
+                batch.hashes.push(hash)
+            } else {
+                changed.push(hash.key)
+            }
         }
         Ok(changed)
     }
@@ -300,13 +339,24 @@ impl Source {
     }
 
     /// Runs a command on each group of keys, which `read` makes from the group's number, in one
-    /// transaction with reads of their deadlines. A deadline is
-    /// `None` if the key is gone, and 0 if it has none. The command's reply is left unparsed.
+    /// transaction with reads of their deadlines.
     fn with_deadlines<'a>(
         &mut self,
         groups: &[&[Bytes]],
         read: impl Fn(usize) -> Vec<&'a [u8]>,
-    ) -> Result<Vec<(Vec<Option<u64>>, Bytes)>> {
+    ) -> Result<Vec<Reading>> {
+        self.transact(groups, read)?
+            .into_iter()
+            .collect::<Option<_>>()
+            .context("the source did not run a transaction")
+    }
+
+    /// The same, with `None` for a transaction that a watched key's change has stopped.
+    fn transact<'a>(
+        &mut self,
+        groups: &[&[Bytes]],
+        read: impl Fn(usize) -> Vec<&'a [u8]>,
+    ) -> Result<Vec<Option<Reading>>> {
         let (deadline_command, origin_ms) = match self.has_absolute_deadlines {
             true => ("PEXPIRETIME", 0),
             false => ("PTTL", RELATIVE_ORIGIN_MS),
@@ -330,13 +380,17 @@ impl Source {
             if let Some((Element::Error(text), _)) = Unparsed(&whole).element() {
                 return Err(refusal(text));
             }
-            let replies = Unparsed(&whole).items().context("the source did not run a transaction")?;
+            let Some(replies) = Unparsed(&whole).items() else {
+                results.push(None);
+                continue;
+            };
             let mut replies = Vec::from_iter(replies);
             let reply = replies
                 .pop()
                 .filter(|_| replies.len() == keys.len())
                 .context("the reply to EXEC is malformed")?;
-            results.push((replies.iter().map(deadline).collect::<Result<_>>()?, whole.slice_ref(reply.0)));
+            results
+                .push(Some((replies.iter().map(deadline).collect::<Result<_>>()?, whole.slice_ref(reply.0))));
         }
         Ok(results)
     }
@@ -362,6 +416,11 @@ fn naming<'a>(command: &'a [u8], keys: &'a [Bytes]) -> Vec<&'a [u8]> {
 }
 
 impl Batch {
+    pub fn has_deadlines(&self) -> bool {
+        self.records.iter().any(|record| record.deadline_ms != 0)
+            || self.hashes.iter().any(|hash| hash.deadline_ms != 0 || hash.fields().any(|(.., ms)| ms != 0))
+    }
+
     /// Puts its names and deadlines in the cluster's terms, and makes records of its hashes.
     pub fn translated(mut self, place: Place, lag: Lag) -> Result<Batch> {
         self.records.iter_mut().for_each(|record| record.deadline_ms = lag.translate(record.deadline_ms));

@@ -15,6 +15,9 @@ use crate::record::Record;
 /// Any one that still has its deadline can tell the source's time.
 const LATEST_FIELDS: usize = 64;
 
+/// In the place of a deadline, for a field that went before that was read.
+pub(crate) const GONE: u64 = u64::MAX;
+
 /// A deadline of 0 means none.
 pub(crate) struct SourceHash {
     pub key: Bytes,
@@ -37,7 +40,7 @@ impl SourceHash {
     pub fn fields(&self) -> impl Iterator<Item = (&[u8], &[u8], u64)> {
         let deadlines = self.field_deadlines.as_chunks().0.iter().map(|&ms| u64::from_le_bytes(ms));
         let pairs = Unparsed(&self.reply).pairs().into_iter().flatten();
-        let fields = pairs.zip(deadlines.chain(iter::repeat(0)));
+        let fields = pairs.zip(deadlines.chain(iter::repeat(0))).filter(|&(_, ms)| ms != GONE);
         fields.map_while(|((name, value), ms)| Some((name.bytes()?, value.bytes()?, ms)))
     }
 

@@ -4,8 +4,8 @@
 //! newer one. One thread reads the feeds throughout, so that a slow destination causes no gap in them.
 
 use std::collections::HashSet;
-use std::sync::Mutex;
 use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
@@ -14,10 +14,12 @@ use bytes::Bytes;
 use indicatif::HumanCount;
 use tenure_resp::key_slot;
 
+use crate::cluster::PATIENCE;
 use crate::exporter::Exporter;
 use crate::feeds::Feeds;
 use crate::follow::{CutOver, REPORT_PAUSE, STILLNESS, lock};
 use crate::node::Node;
+use crate::permit::Permit;
 use crate::workers::run_jobs_on;
 
 const POLLING_PAUSE: Duration = Duration::from_millis(100);
@@ -50,7 +52,11 @@ impl Standby {
         let (mut feeds, began) = (Feeds::begin(exporters[0].source.clone())?, Instant::now());
         let (keys, bytes, is_following, failure) = Default::default();
         let backlog = Backlog { keys, bytes, heard_until: began, whole_at: began, is_following, failure };
-        let standby = &Standby { backlog: backlog.into(), cut_over };
+        let standby = &Arc::new(Standby { backlog: backlog.into(), cut_over });
+        for exporter in &mut *exporters {
+            let standby = standby.clone();
+            *exporter.destination.permit() = Permit::new(move || standby.confirm());
+        }
         thread::scope(|scope| {
             let (_running, ended) = channel::<()>();
             scope.spawn(move || {
@@ -80,6 +86,7 @@ impl Standby {
     fn listen(&self, feeds: &mut Feeds, goes_on: impl Fn() -> bool) -> Result<()> {
         while goes_on() {
             let (asked, keys) = (Instant::now(), feeds.changed_keys()?);
+            self.confirm()?;
             let backlog = &mut *lock(&self.backlog);
             for key in keys {
                 let bytes = key.len() + KEY_BYTES;
@@ -95,7 +102,14 @@ impl Standby {
     }
 
     fn confirm(&self) -> Result<()> {
-        lock(&self.backlog).failure.clone().map_or(Ok(()), |failure| Err(anyhow!(failure)))
+        let backlog = lock(&self.backlog);
+        backlog.failure.clone().map_or(Ok(()), |failure| Err(anyhow!(failure)))?;
+        // Its feeds have no gap if another export has kept them going.
+        ensure!(
+            backlog.heard_until.elapsed() < PATIENCE,
+            "the export was out of touch with the cluster for over {PATIENCE:?}, and the destination may have been put to use"
+        );
+        Ok(())
     }
 
     fn follow(&self, exporters: &mut [Exporter<'_>], nodes: &mut [Node]) -> Result<()> {
@@ -117,8 +131,6 @@ impl Standby {
             }
             if confirmed_at.elapsed() >= REPORT_PAUSE {
                 nodes.iter_mut().try_for_each(Node::confirm)?;
-                // A server may close a connection that is idle.
-                exporters.iter_mut().try_for_each(|exporter| exporter.destination.keep_alive())?;
                 confirmed_at = Instant::now();
             }
             sleep(ROUND_PAUSE);

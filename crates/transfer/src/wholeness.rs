@@ -15,6 +15,7 @@ const RAISE_MAXMEMORY: &str =
     "raise its maxmemory by a tenth, and by 64 MiB or more, until the copy has ended";
 const MIGRATIONS: [&str; 3] =
     ["cmdstat_migrate", "cmdstat_cluster|migrateslots", "cmdstat_cluster|syncslots"];
+const FLUSHES: [&str; 3] = ["cmdstat_flushall", "cmdstat_flushdb", "cmdstat_cluster|flushslot"];
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);
 /// Of replicas of replicas.
 const LONGEST_CHAIN: usize = 8;
@@ -26,6 +27,13 @@ pub(crate) struct DataSet {
     evictions: Option<String>,
     /// A slot can leave and come back between two looks at the map.
     migrations: Vec<String>,
+    flushes: [Option<String>; 3],
+    /// A source's flush is a write like any other. A destination's undoes the copy.
+    pub forbids_flushes: bool,
+    /// `CONFIG RESETSTAT` wipes most of those traces. It leaves this one, from Redis 7 on...
+    resets: Option<String>,
+    /// ...and nothing else makes these fall.
+    totals: [Option<u64>; 3],
 }
 
 impl DataSet {
@@ -63,12 +71,27 @@ impl DataSet {
         let migrations = commands.fields().filter(|(name, _)| is_clustered && MIGRATIONS.contains(name));
         let mut migrations = Vec::from_iter(migrations.map(|(name, calls)| format!("{name}:{calls}")));
         migrations.sort();
-        Ok(DataSet { marks: marks.map(|mark| mark.map(str::to_owned)), evictions, migrations })
+        // How often it ran and for how long, without how often it was refused.
+        let runs = |name| {
+            let statistics = commands.field(name).filter(|statistics| !statistics.starts_with("calls=0,"))?;
+            statistics.split(",usec_per_call").next().map(str::to_owned)
+        };
+        let totals = ["total_connections_received", "total_commands_processed", "total_net_output_bytes"];
+        Ok(DataSet {
+            marks: marks.map(|mark| mark.map(str::to_owned)),
+            evictions,
+            migrations,
+            flushes: FLUSHES.map(runs),
+            forbids_flushes: false,
+            resets: runs("cmdstat_config|resetstat"),
+            totals: totals.map(|name| number(&info, name)),
+        })
     }
 
     /// An error unless the server is whole, and has had this data set since.
-    pub fn confirm(&self, connection: &mut Connection) -> Result<()> {
-        self.confirm_same(&DataSet::of(connection)?, connection.address())
+    pub fn confirm(&mut self, connection: &mut Connection) -> Result<()> {
+        let later = DataSet::of(connection)?;
+        self.confirm_same(&later, connection.address()).map(|()| self.totals = later.totals)
     }
 
     pub fn confirm_same(&self, later: &DataSet, address: &str) -> Result<()> {
@@ -76,6 +99,12 @@ impl DataSet {
             later.marks == self.marks,
             "{address} restarted, changed its role, or swapped or reloaded its data meanwhile"
         );
+        ensure!(
+            later.resets == self.resets
+                && later.totals.iter().zip(self.totals).all(|(&now, before)| now >= before),
+            "the statistics of {address} were reset meanwhile, so it may have swapped, moved or evicted keys unseen"
+        );
+        ensure!(!self.forbids_flushes || later.flushes == self.flushes, "{address} was flushed meanwhile");
         ensure!(later.migrations == self.migrations, "the cluster of {address} has been moving slots");
         ensure!(
             later.evictions == self.evictions,

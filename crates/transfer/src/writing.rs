@@ -79,6 +79,7 @@ pub(crate) fn write<'a>(
                 refusal => replies[index] = refusal,
             }
         }
+        cluster.permit.check()?;
         let Sender { id, next_number: first, .. } = cluster.sender;
         cluster.sender.next_number += sent.len();
         let answers = cluster.pipeline_counting(&slots_of(&sent), |place, open_tries, connection| {

@@ -32,6 +32,11 @@ impl Acl {
         Ok(Acl { users: Reloaded::every_second(what, load)?, denials: Arc::default() })
     }
 
+    /// As if its file had changed. The simulator has no files.
+    pub fn replace(&self, users: Users) {
+        self.users.set(Arc::new(users));
+    }
+
     pub fn has_file(&self) -> bool {
         !self.users.get().0.is_empty()
     }

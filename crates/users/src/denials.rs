@@ -28,7 +28,7 @@ impl Reason {
     }
 }
 
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct Denial {
     pub reason: Reason,
     /// Shortened, and made printable.

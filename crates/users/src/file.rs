@@ -10,17 +10,26 @@ pub struct Users(pub BTreeMap<String, Arc<User>>);
 
 impl Users {
     pub fn parse(bytes: &[u8]) -> Result<Users, String> {
-        let is_plain = |text: &&str| text.chars().all(|it| !it.is_control() || it.is_ascii_whitespace());
-        let text = str::from_utf8(bytes).ok().filter(is_plain);
-        let text =
-            text.ok_or("it is not plain UTF-8 text: it may be UTF-16, binary, or zeroed by a crash")?;
+        let (text, is_utf8) = (String::from_utf8_lossy(bytes), str::from_utf8(bytes).is_ok());
+        if text.chars().any(|it| it.is_control() && !it.is_ascii_whitespace()) {
+            return Err("it is not plain UTF-8 text: it may be UTF-16, binary, or zeroed by a crash".into());
+        }
         let mut users = Users::default();
         for (line, number) in text.lines().flat_map(|line| line.split('\r')).zip(1..) {
             // Files that were joined have a byte-order mark each.
             let line = line.trim_start_matches('\u{feff}').trim_ascii();
             if !line.is_empty() && !line.starts_with('#') {
+                if !is_utf8 && line.contains(char::REPLACEMENT_CHARACTER) {
+                    return Err(format!("line {number}: it is not UTF-8"));
+                }
                 users.add(line).map_err(|error| format!("line {number}: {error}"))?;
             }
+        }
+        // The default user would stay open to all, unnoticed.
+        if let Some(name) = users.0.keys().find(|name| name.eq_ignore_ascii_case("default"))
+            && !users.0.contains_key("default")
+        {
+            return Err(format!("it has the user {name:?} and no \"default\", but names are case-sensitive"));
         }
         if users.0.is_empty() { Err("it has no users".into()) } else { Ok(users) }
     }
@@ -64,6 +73,7 @@ mod tests {
         ] {
             assert!(Users::parse(saved.as_bytes()).unwrap() == clean, "{saved:?}");
         }
+        assert!(Users::parse(b"user of_redis_8 +@all -@json +@search").is_ok());
         for Rights { text, .. } in clean.0.values().map(|user| &*user.rights) {
             assert_eq!(Rights::from_text(text).unwrap().text, *text);
         }
@@ -86,6 +96,7 @@ mod tests {
             ("user c (on)", "no rule"),
             ("user c +@all ~a\u{a0}-del", "U+00A0"),
             ("user a", "earlier line"),
+            ("user Default off", "case-sensitive"),
             ("u\0s\0e\0r\0", "UTF-16"),
             (&format!("user c{many}"), "256 patterns"),
             (&format!("user c{}", " ()".repeat(17)), "16 selectors"),
@@ -95,5 +106,6 @@ mod tests {
             assert!(error.contains(cause) && !error.contains("hunter2"), "{error}");
         }
         assert_eq!(Users::parse(b"# nobody\n").err().unwrap(), "it has no users");
+        assert_eq!(Users::parse(b"# caf\xe9\nuser a >\xe9").err().unwrap(), "line 2: it is not UTF-8");
     }
 }

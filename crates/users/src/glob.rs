@@ -2,6 +2,9 @@
 
 use tenure_commands::Pattern;
 
+/// Of trying any rule on a name, in bytes that an automaton reads.
+pub const RULE_EFFORT: usize = 4;
+
 pub struct Glob {
     pub text: String,
     /// Nearly all are a prefix and a star, which need none. One takes 8 KiB.
@@ -17,6 +20,14 @@ impl Glob {
 
     pub fn is_all(&self) -> bool {
         self.text == "*"
+    }
+
+    pub fn has_automaton(&self) -> bool {
+        self.automaton.is_some()
+    }
+
+    pub fn effort(&self, name: &[u8]) -> usize {
+        RULE_EFFORT + if self.has_automaton() { name.len() } else { 0 }
     }
 
     pub fn matches(&self, name: &[u8]) -> bool {

@@ -7,6 +7,7 @@
 
 mod absent;
 mod acl;
+mod check;
 mod denials;
 mod file;
 mod glob;
@@ -15,6 +16,7 @@ mod selector;
 mod user;
 
 pub use acl::Acl;
+pub use check::Check;
 pub use denials::{Denial, Denials, Entry, Reason};
 pub use file::Users;
 pub use rights::Rights;

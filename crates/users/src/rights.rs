@@ -4,8 +4,9 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tenure_commands::{Call, Database, find_command};
+use tenure_commands::{Call, Database, find_by_full_name};
 
+use crate::check::Effort;
 use crate::{Denial, Selector, User};
 
 const MOST_RECENT: usize = 16;
@@ -22,6 +23,9 @@ pub struct Rights {
     pub reach_all_data: bool,
     /// The first is made by the rules outside parentheses.
     pub selectors: Vec<Selector>,
+    /// How many rules they have for keys and channels, and how many of those are slow.
+    pub(crate) globs: usize,
+    pub(crate) automata: usize,
 }
 
 impl Rights {
@@ -32,6 +36,8 @@ impl Rights {
             user: user.into(),
             text: format!("{user} {}{further}", selectors[0].text()).into(),
             reach_all_data: selectors.iter().any(Selector::reaches_all_data),
+            globs: selectors.iter().flat_map(Selector::globs).count(),
+            automata: selectors.iter().flat_map(Selector::globs).filter(|glob| glob.has_automaton()).count(),
             selectors,
         }
     }
@@ -48,23 +54,35 @@ impl Rights {
         })
     }
 
-    /// For a call that is [in](Call::in_database) its connection's `database`. The denial is that of the selector that
-    /// came nearest to allowing it.
-    pub fn check(&self, call: &Call, database: Database) -> Result<(), Denial> {
-        if self.reach_all_data && call.command().is_keyed() {
+    pub(crate) fn restrict(&self, call: &Call) -> bool {
+        !(self.reach_all_data && call.command().is_keyed())
+    }
+
+    /// The denial is that of the selector that came nearest to allowing it.
+    pub(crate) async fn check_with(
+        &self,
+        call: &Call,
+        database: Database,
+        effort: &Effort,
+    ) -> Result<(), Denial> {
+        if !self.restrict(call) {
             return Ok(());
         }
         let mut nearest: Option<Denial> = None;
         for selector in &self.selectors {
-            let Err(denial) = selector.check(call, database) else { return Ok(()) };
+            let Err(denial) = selector.check(call, database, effort).await else { return Ok(()) };
             nearest = nearest.filter(|known| known.reason >= denial.reason).or(Some(denial));
         }
         Err(nearest.expect("there is a selector"))
     }
 
+    /// A gateway's orders are not checked, and can write any key and the catalog.
     pub fn suffice_for_gateway(&self) -> bool {
-        let peer = find_command(b"tenure.peer").expect("it is in the table");
-        self.selectors.iter().any(|selector| selector.reaches_all_data() && selector.has_command(peer))
+        let needed = ["tenure.peer", "function|load", "function|delete", "function|flush", "config|set"]
+            .map(|name| find_by_full_name(name.as_bytes()).expect("it is in the table"));
+        self.selectors
+            .iter()
+            .any(|it| it.reaches_all_data() && needed.iter().all(|command| it.has_command(command)))
     }
 
     /// Whether listings and events may name the key.
@@ -74,5 +92,20 @@ impl Rights {
 
     pub fn have_channel(&self, name: &[u8], is_pattern: bool) -> bool {
         self.selectors.iter().any(|selector| selector.has_channel(name, is_pattern))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_user_that_may_not_change_the_catalog_may_not_be_a_gateway() {
+        let suffices =
+            |rule| Rights::from_text(&format!("u ~* &* +@all {rule}")).unwrap().suffice_for_gateway();
+        assert!(suffices("-flushall"));
+        for rule in ["-function|load", "-function|delete", "-function|flush", "-config|set", "-tenure.peer"] {
+            assert!(!suffices(rule), "{rule}");
+        }
     }
 }

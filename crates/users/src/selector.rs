@@ -5,9 +5,12 @@ use tenure_commands::{
 };
 
 use crate::absent::is_absent;
-use crate::glob::Glob;
+use crate::check::Effort;
+use crate::glob::{Glob, RULE_EFFORT};
 use crate::{Denial, Reason};
 
+const MODULES_CATEGORIES: [&str; 8] =
+    ["@bloom", "@cms", "@cuckoo", "@json", "@search", "@tdigest", "@timeseries", "@topk"];
 const ALL_DATABASES: u16 = u16::MAX;
 
 struct KeyRule {
@@ -92,6 +95,8 @@ impl Selector {
         let set = |command: &'static Command| self.commands[usize::from(command.number())] = is_allowed;
         if name == "@all" {
             commands().for_each(set);
+        } else if MODULES_CATEGORIES.contains(&name) {
+            // They have no commands here.
         } else if let Some(name) = name.strip_prefix('@') {
             let category = Categories::named(name).ok_or_else(|| format!("there is no category {name:?}"))?;
             category.commands().for_each(set);
@@ -105,7 +110,7 @@ impl Selector {
         Ok(())
     }
 
-    pub(crate) fn check(&self, call: &Call, database: Database) -> Result<(), Denial> {
+    pub(crate) async fn check(&self, call: &Call, database: Database, effort: &Effort) -> Result<(), Denial> {
         let (command, request) = (call.exact_command(), call.request());
         let require =
             |is_met, reason, object: &[u8]| if is_met { Ok(()) } else { Err(Denial::new(reason, object)) };
@@ -123,9 +128,10 @@ impl Selector {
         }
         for (stored, key_use) in call.key_uses() {
             let (database, name) = Database::of(stored);
-            require_database(database)?;
+            require_database(Database::in_charge_of(stored).unwrap_or(database))?;
             let is_stand_in = name == Call::STAND_IN_KEY && !command.is_keyed();
-            let is_allowed = self.has_key(|glob| glob.matches(name), key_use.reads(), key_use.writes());
+            let is_allowed =
+                effort.any_matches(self.key_globs(key_use.reads(), key_use.writes()), name).await;
             require(is_allowed || is_stand_in, Reason::Key, name)?;
         }
         let is_flush = call.server_command() == Some(ServerCommand::FlushAll);
@@ -134,16 +140,34 @@ impl Selector {
             require(self.has_key(Glob::is_all, !is_flush, is_flush), Reason::Key, b"*")?;
             require(self.databases == ALL_DATABASES || command.name == "flushdb", Reason::Database, b"*")?;
         }
-        let require_channel =
-            |name| require(self.has_channel(name, command.name == "psubscribe"), Reason::Channel, name);
-        match call.server_command() {
+        let channels = match call.server_command() {
             Some(ServerCommand::Select) => {
-                Database::parse(request.argument(1)).map_or(Ok(()), require_database)
+                return Database::parse(request.argument(1)).map_or(Ok(()), require_database);
             }
-            Some(ServerCommand::Subscribe) => request.arguments_from(1).try_for_each(require_channel),
-            _ if command.name.ends_with("publish") => require_channel(request.argument(1)),
-            _ => Ok(()),
+            Some(ServerCommand::Subscribe) => request.argument_count() - 1,
+            _ => command.name.ends_with("publish").into(),
+        };
+        for name in request.arguments_from(1).take(channels) {
+            let is_allowed = if command.name == "psubscribe" {
+                effort.spend(self.channels.len() * RULE_EFFORT).await;
+                self.has_channel(name, true)
+            } else {
+                effort.any_matches(self.channels.iter(), name).await
+            };
+            require(is_allowed, Reason::Channel, name)?;
         }
+        Ok(())
+    }
+
+    pub(crate) fn globs(&self) -> impl Iterator<Item = &Glob> {
+        self.key_globs(false, false).chain(&self.channels)
+    }
+
+    fn key_globs(&self, reads: bool, writes: bool) -> impl Iterator<Item = &Glob> {
+        self.keys
+            .iter()
+            .filter(move |rule| rule.reads >= reads && rule.writes >= writes)
+            .map(|rule| &rule.glob)
     }
 
     pub(crate) fn has_command(&self, command: &'static Command) -> bool {
@@ -160,7 +184,7 @@ impl Selector {
     }
 
     fn has_key(&self, is_match: impl Fn(&Glob) -> bool, reads: bool, writes: bool) -> bool {
-        self.keys.iter().any(|rule| rule.reads >= reads && rule.writes >= writes && is_match(&rule.glob))
+        self.key_globs(reads, writes).any(is_match)
     }
 
     pub(crate) fn shows_key(&self, database: Database, name: &[u8]) -> bool {

@@ -15,7 +15,7 @@ pub struct Greeting {
     pub disk: u128,
     /// The array's length in bytes.
     pub size: u64,
-    /// Chosen at random at this start. It is also the last of `starts`.
+    /// Chosen at this start, by [`Self::new_boot`]. It is also the last of `starts`.
     pub boot: u128,
     /// Each start's boot id and the count it began with, oldest first: the latest [`Self::MAX_STARTS`].
     pub starts: Vec<Point>,
@@ -26,12 +26,25 @@ pub struct Greeting {
 /// eight asks again.
 pub const SUMMONS: [u8; 8] = *b"RETURNED";
 
+/// Earlier releases leave random bits in its place.
+const FILES_MARK: u128 = 0xF11E_5B07;
 const FIXED_BYTES: usize = 32;
 const POINT_BYTES: usize = 24;
 
 impl Greeting {
     pub const MAX_STARTS: usize = 256;
     pub(crate) const MAX_BYTES: usize = FIXED_BYTES + Self::MAX_STARTS * POINT_BYTES;
+
+    /// D7: `mark 32 | the identity of the files 32 | random 64`.
+    pub fn new_boot(files: u32) -> u128 {
+        (FILES_MARK << 32 | u128::from(files)) << 64 | u128::from(tenure_host::random() as u64)
+    }
+
+    /// D7: whether it ran on other files in that boot. These are then a copy, which may be of any moment.
+    pub fn is_copied_since(&self, boot: u128) -> bool {
+        let files = |boot: u128| (boot >> 96 == FILES_MARK).then_some((boot >> 64) as u32);
+        files(boot).zip(files(self.boot)).is_some_and(|(then, now)| then != now)
+    }
 
     /// The disk's position when it greeted.
     pub fn point(&self) -> Point {

@@ -9,7 +9,7 @@ mod received;
 mod trials;
 mod window;
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll};
@@ -28,6 +28,8 @@ use crate::{ConnectError, Greeting, Secrets, handshake};
 #[derive(Default)]
 pub struct Traffic {
     pub cadence: Cadence,
+    /// C42: once this holds, which another thread may bring about, no link delivers another reply.
+    pub is_halted: OnceCell<Box<dyn Fn() -> bool>>,
     /// Frames sent.
     pub round_trips: Cell<u64>,
     /// Calls that wrote to a socket. A frame may take several.

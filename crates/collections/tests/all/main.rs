@@ -2,5 +2,7 @@ mod costs;
 mod damage;
 mod model;
 mod random;
+mod room;
 mod stored;
+mod trims;
 mod workloads;

@@ -53,7 +53,7 @@ fn compare(shape: Shape, seed: u64, keys: u32, commands: usize) -> (u8, usize) {
     (levels, returns)
 }
 
-fn seeds(usually: u64) -> std::ops::Range<u64> {
+pub fn seeds(usually: u64) -> std::ops::Range<u64> {
     0..std::env::var("SEEDS").map_or(usually, |seeds| seeds.parse().expect("a number"))
 }
 

@@ -19,6 +19,7 @@ pub struct Cost {
     pub written_bytes: usize,
     pub loaded_pages: usize,
     pub round_trips: usize,
+    pub may_borrow: bool,
 }
 
 impl Stored {
@@ -45,6 +46,7 @@ impl Stored {
         };
         self.cost.round_trips += self.pages.waits.take();
         if let Some(update) = update {
+            self.cost.may_borrow = update.only_removes;
             let lengths = update.pages.iter().map(|(_, page)| page.as_ref().map_or(0, Bytes::len));
             self.cost.written_bytes =
                 lengths.chain([update.head.len()]).map(|bytes| bytes + FRAMING_BYTES).sum();
@@ -61,6 +63,12 @@ impl Stored {
 
     pub fn run<T>(&mut self, command: impl FnMut(&mut Collection<'_>) -> Result<T>) -> T {
         self.try_run(command).unwrap()
+    }
+
+    /// What it takes in a pool.
+    pub fn room(&self) -> usize {
+        let records = self.pages.stored.values().map(|(page, _)| page).chain([&self.head]);
+        records.map(|record| record.len() + FRAMING_BYTES).sum()
     }
 
     /// Also checks that the store has no page that the collection does not use.

@@ -144,7 +144,7 @@ pub(crate) fn timeout_ms(text: &[u8]) -> Outcome<u64> {
 
 /// Ends a command that found nothing. A blocking one does not wait in a transaction or a script.
 pub(super) fn found_nothing(blocks: bool, keys: &Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
-    if blocks && keys.is_alone {
+    if blocks && keys.is_alone() {
         would_wait([""; 0].into_iter(), reply)
     } else {
         reply.null_array()

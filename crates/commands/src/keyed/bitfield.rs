@@ -125,12 +125,17 @@ pub(crate) fn bitfield<const MAY_WRITE: bool>(
         fields.iter().for_each(|field| reply.integer(field.read(value) as i64));
         return Ok(());
     };
-    edit(bits, keys, |value| {
+    edit(bits, keys, |value, has_grown| {
+        let mut is_changed = false;
         for field in &fields {
-            match field.apply(value) {
-                Some(number) => reply.integer(number as i64),
-                None => reply.null(),
-            }
+            let old = field.read(value);
+            let Some(number) = field.apply(value) else {
+                reply.null();
+                continue;
+            };
+            reply.integer(number as i64);
+            is_changed |= field.change.is_some() && (has_grown || field.read(value) != old);
         }
+        is_changed
     })
 }

@@ -7,6 +7,7 @@ use tenure_resp::{Reply, Request, parse_integer};
 use super::arguments::Arguments;
 use super::string::string_value;
 use super::{check_size, integer, is};
+use crate::events::Event;
 use crate::failure::{Failure, Outcome};
 use crate::{STRING, Scope};
 
@@ -30,14 +31,19 @@ pub(super) fn set_bit(value: &mut [u8], offset: u64, is_set: bool) {
     *byte = if is_set { *byte | mask } else { *byte & !mask };
 }
 
-/// Changes the first key's string, after lengthening it to hold this many bits.
-pub(super) fn edit(bits: u64, keys: &mut Scope<'_>, change: impl FnOnce(&mut [u8])) -> Outcome {
+/// Changes the first key's string, after lengthening it to hold this many bits. `change` is told whether it grew, and says
+/// whether there is an event.
+pub(super) fn edit(bits: u64, keys: &mut Scope<'_>, change: impl FnOnce(&mut [u8], bool) -> bool) -> Outcome {
     let length = bits.div_ceil(8) as usize;
     check_size(keys, length)?;
     let deadline_ms = keys.get(0).and_then(|entry| entry.deadline_ms);
+    let grows = keys.get(0).is_none_or(|entry| entry.value.len() < length);
     let mut value = keys.edit(length);
-    change(&mut value);
+    let is_changed = change(&mut value, grows);
     keys.put(0, STRING, deadline_ms, value.freeze());
+    if is_changed {
+        keys.tell(0, Event::string("setbit"));
+    }
     Ok(())
 }
 
@@ -58,7 +64,10 @@ pub(crate) fn setbit(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<
     if bit(value, offset) == is_set && offset / 8 < value.len() as u64 {
         return Ok(());
     }
-    edit(offset + 1, keys, |value| set_bit(value, offset, is_set))
+    edit(offset + 1, keys, |value, _| {
+        set_bit(value, offset, is_set);
+        true
+    })
 }
 
 /// `[first [last [BYTE | BIT]]]`, which count from the end if they are negative.
@@ -162,8 +171,9 @@ pub(crate) fn bitop(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'
     reply.count(length);
     if length > 0 {
         keys.put(0, STRING, None, result.into());
+        keys.tell(0, Event::string("set"));
     } else if keys.get(0).is_some() {
-        keys.delete(0);
+        keys.delete_telling(0, Event::DEL);
     }
     Ok(())
 }

@@ -10,6 +10,7 @@ use super::arguments::{Arguments, at_least};
 use super::sorted::{Scored, SortedSet, decode_score, reply_members};
 use super::{integer, sort_by};
 use crate::collection::{MEMBERS, Open};
+use crate::events::Event;
 use crate::failure::{Failure, Outcome, failure};
 use crate::key_positions::declared_keys;
 use crate::{SET, SORTED_SET, Scope, double};
@@ -170,7 +171,8 @@ pub(crate) fn store_sets<const OPERATION: u8>(
         set.put_new(MEMBERS, key, &[])?;
     }
     reply.count(set.count() as usize);
-    set.finish()?.store(keys)
+    set.finish()?
+        .store(keys, Event::set(["sunionstore", "sinterstore", "sdiffstore"][usize::from(OPERATION)]))
 }
 
 pub(crate) fn sintercard(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -214,7 +216,7 @@ pub(crate) fn store_sorted<const OPERATION: u8>(
         let members = combination.members()?.into_iter().map(|(score, key)| Ok((score, member_of(key))));
         SortedSet::replace(keys, 0, members, reply)?
     };
-    stored.store(keys)
+    stored.store(keys, Event::sorted(["zunionstore", "zinterstore", "zdiffstore"][usize::from(OPERATION)]))
 }
 
 pub(crate) fn zintercard(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {

@@ -6,6 +6,7 @@ use tenure_resp::{Reply, Request, parse_integer};
 use super::hash;
 use super::string::string_value;
 use super::{integer, update};
+use crate::events::Event;
 use crate::failure::{Failure, Outcome};
 use crate::float::Float;
 use crate::{STRING, Scope};
@@ -33,7 +34,12 @@ pub(crate) fn decrby(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<
 fn add(step: i64, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let sum = integer(string_value(keys)?.unwrap_or(b"0"))?.checked_add(step).ok_or(OVERFLOW)?;
     reply.integer(sum);
-    update(keys, STRING, Bytes::copy_from_slice(itoa::Buffer::new().format(sum).as_bytes()))
+    update(
+        keys,
+        STRING,
+        Bytes::copy_from_slice(itoa::Buffer::new().format(sum).as_bytes()),
+        Event::string("incrby"),
+    )
 }
 
 pub(crate) fn incrbyfloat(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -41,12 +47,12 @@ pub(crate) fn incrbyfloat(request: &Request, keys: &mut Scope<'_>, reply: &mut R
     let step = Float::parse(request.argument(2)).ok_or(Failure::NotAFloat)?;
     let sum = old.sum_as_text(step).ok_or(NOT_FINITE)?;
     reply.bulk(&sum);
-    update(keys, STRING, sum.into())
+    update(keys, STRING, sum.into(), Event::string("incrbyfloat"))
 }
 
 pub(crate) fn hincrby(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let (name, step) = (request.argument(2), integer(request.argument(3))?);
-    hash::write::update(name, keys, |old| {
+    hash::write::update(name, Event::hash("hincrby"), keys, |old| {
         let old = parse_integer(old.unwrap_or(b"0")).ok_or(Failure::Other("hash value is not an integer"))?;
         let sum = old.checked_add(step).ok_or(OVERFLOW)?;
         reply.integer(sum);
@@ -59,7 +65,7 @@ pub(crate) fn hincrbyfloat(request: &Request, keys: &mut Scope<'_>, reply: &mut 
     if !step.is_finite() {
         return Err(Failure::Other("value is NaN or Infinity"));
     }
-    hash::write::update(name, keys, |old| {
+    hash::write::update(name, Event::hash("hincrbyfloat"), keys, |old| {
         let old = Float::parse(old.unwrap_or(b"0")).ok_or(Failure::Other("hash value is not a float"))?;
         old.sum_as_text(step).ok_or(NOT_FINITE).inspect(|sum| reply.bulk(sum))
     })

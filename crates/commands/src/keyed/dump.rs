@@ -8,9 +8,10 @@
 use tenure_collections::Collection;
 use tenure_resp::{Reply, Request, parse_integer};
 
-use super::parts::store_part;
+use super::parts::change;
 use super::{integer, store};
 use crate::collection::extent;
+use crate::events::Event;
 use crate::failure::{Failure, Outcome};
 use crate::{Call, Scope, is_collection, stored};
 
@@ -63,11 +64,13 @@ pub(crate) fn version(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) 
     Ok(())
 }
 
+pub(super) const RESTORE: Event = Event::generic("restore");
+
 /// `TENURE.UNLOAD key version`
 pub(crate) fn unload(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     check_version(request.argument(2), keys)?;
     reply.ok();
-    keys.delete(0);
+    keys.delete_telling(0, Event::DEL);
     Ok(())
 }
 
@@ -77,9 +80,9 @@ pub(crate) fn load(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_
     check_sending(request, keys)?;
     reply.ok();
     if is_collection(kind) {
-        return store_part(keys, kind, deadline_ms, None, request.argument(4));
+        return change(keys, kind, deadline_ms, None, |empty| empty.absorb(request.argument(4)));
     }
-    store(keys, kind, deadline_ms, request.argument_bytes(4))
+    store(keys, kind, deadline_ms, request.argument_bytes(4), &[RESTORE])
 }
 
 /// The arguments that may follow a load's value.

@@ -1,16 +1,15 @@
 //! Setting and reading deadlines.
 
-use tenure_collections::Collection;
+use tenure_collections::Summary;
 use tenure_resp::{Reply, Request};
 
 use super::deadline::Unit;
-use super::hash::mapped::Summary;
 use super::string::string_value;
 use super::{integer, is, put_unless_past};
-use crate::Scope;
 use crate::call::quote;
+use crate::events::Event;
 use crate::failure::{Failure, Outcome};
-use crate::kinds::{FADING_HASH, MAPPED_HASH};
+use crate::{Scope, may_have_field_deadlines};
 
 pub(crate) fn expire(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     expire_in(Unit::SecondsFromNow, "expire", request, keys, reply)
@@ -127,16 +126,19 @@ fn expire_in(
 
 /// The deadline is part of the key's record, so changing it writes the value again.
 fn change_deadline(keys: &mut Scope<'_>, deadline_ms: Option<u64>) -> Outcome {
-    let Some(entry) = keys.get(0).filter(|entry| entry.own_deadline_ms() != deadline_ms) else {
+    let Some(entry) = keys.get(0) else { return Ok(()) };
+    if entry.own_deadline_ms() == deadline_ms {
+        deadline_ms.inspect(|_| keys.tell(0, Event::EXPIRE));
         return Ok(());
+    }
+    let event = if deadline_ms.is_some() { Event::EXPIRE } else { Event::generic("persist") };
+    let (kind, deadline_ms) = match may_have_field_deadlines(entry.kind) {
+        true => Summary::in_head(entry.value)?.record(deadline_ms),
+        false => (entry.kind, deadline_ms),
     };
-    let (kind, deadline_ms) = match entry.kind {
-        MAPPED_HASH | FADING_HASH => {
-            Summary::decode(Collection::open(entry.value, keys)?.meta())?.record(deadline_ms)
-        }
-        kind => (kind, deadline_ms),
-    };
-    put_unless_past(keys, 0, kind, deadline_ms, keys.bytes(0));
+    if put_unless_past(keys, 0, kind, deadline_ms, keys.bytes(0)) {
+        keys.tell(0, event);
+    }
     Ok(())
 }
 

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use tenure_resp::{Reply, Request};
 
 use super::check_size;
+use crate::events::Event;
 use crate::failure::{Failure, Outcome, failure};
 use crate::{STRING, Scope};
 
@@ -124,6 +125,7 @@ impl Sketch {
         check_size(keys, value.len())?;
         let deadline_ms = keys.get(0).and_then(|entry| entry.deadline_ms);
         keys.put(0, STRING, deadline_ms, value);
+        keys.tell(0, Event::string("pfadd"));
         Ok(())
     }
 }

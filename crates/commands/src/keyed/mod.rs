@@ -31,6 +31,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tenure_resp::{Reply, Request, parse_integer};
 
+use crate::events::Event;
 use crate::failure::{Failure, Outcome};
 use crate::{Entry, Rejection, Scope};
 
@@ -55,26 +56,44 @@ fn check_size(keys: &Scope<'_>, bytes: usize) -> Outcome {
     if bytes <= limit { Ok(()) } else { Err(Failure::ValueTooLarge(limit)) }
 }
 
+/// Returns whether it did. If not, the key has expired.
 #[inline]
-fn put_unless_past(keys: &mut Scope<'_>, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes) {
-    match deadline_ms {
-        Some(deadline_ms) if keys.has_passed(deadline_ms) => keys.delete(key),
-        _ => keys.put(key, kind, deadline_ms, value),
+fn put_unless_past(
+    keys: &mut Scope<'_>,
+    key: usize,
+    kind: u8,
+    deadline_ms: Option<u64>,
+    value: Bytes,
+) -> bool {
+    let is_past = deadline_ms.is_some_and(|deadline_ms| keys.has_passed(deadline_ms));
+    if is_past {
+        keys.delete_telling(key, Event::EXPIRED)
+    } else {
+        keys.put(key, kind, deadline_ms, value)
     }
+    !is_past
 }
 
 /// Replaces the first key.
 #[inline]
-fn store(keys: &mut Scope<'_>, kind: u8, deadline_ms: Option<u64>, value: Bytes) -> Outcome {
+fn store(
+    keys: &mut Scope<'_>,
+    kind: u8,
+    deadline_ms: Option<u64>,
+    value: Bytes,
+    events: &[Event],
+) -> Outcome {
     check_size(keys, value.len())?;
-    put_unless_past(keys, 0, kind, deadline_ms, value);
+    if put_unless_past(keys, 0, kind, deadline_ms, value) {
+        events.iter().for_each(|&event| keys.tell(0, event));
+    }
     Ok(())
 }
 
 /// Gives the first key a new value, keeping its deadline.
-fn update(keys: &mut Scope<'_>, kind: u8, value: Bytes) -> Outcome {
+fn update(keys: &mut Scope<'_>, kind: u8, value: Bytes, event: Event) -> Outcome {
     let deadline_ms = keys.get(0).and_then(|entry| entry.deadline_ms);
-    store(keys, kind, deadline_ms, value)
+    store(keys, kind, deadline_ms, value, &[event])
 }
 
 /// Begins an array of values, and returns whether it is short enough to be written at once.

@@ -1,13 +1,14 @@
 //! `TENURE.LOADPART` and `TENURE.ADOPT`: a collection that is too large for one request is built under a key of its
 //! own, and then takes another's place. Versions and senders are as for [`TENURE.LOAD`](super::dump).
 
-use tenure_collections::Collection;
+use tenure_collections::{Collection, Error, Lifetime, UNFINISHED};
 use tenure_resp::{Reply, Request};
 
-use super::dump::{check_sending, deadline, kind};
-use super::{integer, put_unless_past};
+use super::dump::{RESTORE, check_sending, deadline, kind};
+use super::integer;
+use crate::events::Event;
 use crate::failure::{Failure, Outcome};
-use crate::{Scope, is_collection};
+use crate::{Scope, is_collection, may_have_field_deadlines};
 
 const NOT_A_COLLECTION: Failure = Failure::Other("that kind of value does not come in parts");
 
@@ -21,27 +22,49 @@ pub(crate) fn load_part(request: &Request, keys: &mut Scope<'_>, reply: &mut Rep
         entry => entry.map(|_| keys.bytes(0)),
     };
     reply.ok();
-    store_part(keys, kind, deadline_ms, so_far.as_deref(), request.argument(4))
+    change(keys, kind, deadline_ms, so_far.as_deref(), |collection| {
+        mark_finished(collection, kind)?;
+        collection.absorb(request.argument(4))?;
+        mark_unfinished(collection, kind)
+    })
 }
 
-/// Gives the first key the collection whose head is `so_far`, with the part added.
-pub(super) fn store_part(
+/// S49: no field expires in a hash that lacks some of its parts. The marks are counted, since the parts may be those of a
+/// hash that was saved while it was being loaded.
+fn mark_unfinished(collection: &mut Collection<'_>, kind: u8) -> Result<(), Error> {
+    if may_have_field_deadlines(kind) {
+        collection.put(UNFINISHED, &collection.len(UNFINISHED).to_be_bytes(), &[])?;
+    }
+    Ok(())
+}
+
+fn mark_finished(collection: &mut Collection<'_>, kind: u8) -> Result<(), Error> {
+    if let Some(last) = collection.len(UNFINISHED).checked_sub(1).filter(|_| may_have_field_deadlines(kind)) {
+        collection.remove(UNFINISHED, &last.to_be_bytes())?;
+    }
+    Ok(())
+}
+
+/// Gives the first key the collection whose head is `so_far`, as `edit` leaves it.
+pub(super) fn change(
     keys: &mut Scope<'_>,
     kind: u8,
     deadline_ms: Option<u64>,
     so_far: Option<&[u8]>,
-    part: &[u8],
+    edit: impl FnOnce(&mut Collection<'_>) -> Result<(), Error>,
 ) -> Outcome {
-    if deadline_ms.is_some_and(|deadline_ms| keys.has_passed(deadline_ms)) {
-        keys.delete(0);
-        return Ok(());
-    }
     keys.stop_counting();
     let pages = &*keys;
     let mut collection = so_far.map_or(Ok(Collection::new(pages)), |head| Collection::open(head, pages))?;
-    collection.absorb(part)?;
+    edit(&mut collection)?;
     let update = collection.finish()?;
-    keys.put_collection(0, kind, deadline_ms, update);
+    match Lifetime::of(kind, deadline_ms, &update.head).end_ms {
+        Some(end_ms) if keys.has_passed(end_ms) => keys.delete_telling(0, Event::EXPIRED),
+        _ => {
+            keys.put_collection(0, kind, deadline_ms, update);
+            keys.tell(0, RESTORE);
+        }
+    }
     Ok(())
 }
 
@@ -57,12 +80,14 @@ pub(crate) fn adopt(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'
     if !is_collection(built.kind) {
         return Err(NOT_A_COLLECTION);
     }
-    if i64::try_from(Collection::open(built.value, keys)?.entries()) != Ok(entries) {
+    let (kind, head) = (built.kind, keys.bytes(1));
+    let mut finished = Collection::open(&head, keys)?;
+    mark_finished(&mut finished, kind)?;
+    if i64::try_from(finished.entries()) != Ok(entries) {
         return Err(lacking);
     }
-    let (kind, head) = (built.kind, keys.bytes(1));
-    put_unless_past(keys, 0, kind, deadline_ms, head);
-    keys.delete(1);
+    change(keys, kind, deadline_ms, Some(&head), |built| mark_finished(built, kind))?;
+    keys.delete_telling(1, Event::DEL);
     reply.ok();
     Ok(())
 }

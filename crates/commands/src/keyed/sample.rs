@@ -1,7 +1,10 @@
 //! Choosing members at random, each with the same chance.
 
+use std::collections::BTreeMap;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tenure_collections::Pair;
 use tenure_resp::{Protocol, Reply, Request};
 
 use super::MAX_REPLY_BYTES;
@@ -11,16 +14,20 @@ use crate::failure::{Failure, Outcome};
 
 /// Of an empty member, in a reply.
 const LEAST_REPLY_BYTES: u64 = 6;
+const DRAWN_AT_ONCE: usize = 128 << 10;
+const WRITING_EFFORT: usize = 32;
 
 /// `count` different ranks below `members`, or all of them if there are no more.
 pub(super) fn distinct_ranks(count: u64, members: u64, keys: &Scope<'_>) -> Outcome<Vec<u64>> {
-    keys.hold(count.min(members) as usize * size_of::<u64>())?;
-    if count >= members {
-        return Ok((0..members).collect());
-    }
-    let mut random = ChaCha8Rng::seed_from_u64(keys.random());
-    let ranks = rand::seq::index::sample(&mut random, members as usize, count as usize);
-    Ok(ranks.into_iter().map(|rank| rank as u64).collect())
+    // A shuffle that stops early, and stores only the ranks that it has moved. The library's cannot pause.
+    let (mut random, mut moved) = (ChaCha8Rng::seed_from_u64(keys.random()), BTreeMap::new());
+    let draw = |place| {
+        keys.hold(size_of::<u64>())?;
+        let other = if count < members { random.random_range(place..members) } else { place };
+        let rank = moved.remove(&place).unwrap_or(place);
+        Ok(if other == place { rank } else { moved.insert(other, rank).unwrap_or(other) })
+    };
+    (0..count.min(members)).map(draw).collect()
 }
 
 /// `key [count [WITHVALUES]]`. A negative count allows repeats.
@@ -45,17 +52,20 @@ impl Sample {
         Ok(Sample { count, with_values })
     }
 
-    /// `write` replies with the member of a rank, and then with its value if it is told to.
-    pub fn reply(
+    /// `find` gives the entries of some ranks, and `write` replies with a member. Both are told whether values are wanted.
+    pub fn reply<'a>(
         &self,
         members: u64,
         keys: &Scope<'_>,
         reply: &mut Reply<'_>,
-        write: impl Fn(u64, bool, &mut Reply<'_>) -> Outcome,
+        find: impl Fn(&[u64], bool) -> Outcome<Vec<Pair<'a>>>,
+        write: impl Fn(Pair<'a>, bool, &mut Reply<'_>) -> Outcome,
     ) -> Outcome {
         let (mut random, start) = (ChaCha8Rng::seed_from_u64(keys.random()), reply.position());
         let (count, distinct) = match self.count {
-            None if members > 0 => return write(random.random_range(0..members), false, reply),
+            None if members > 0 => {
+                return write(find(&[random.random_range(0..members)], false)?[0], false, reply);
+            }
             None => {
                 reply.null();
                 return Ok(());
@@ -67,14 +77,19 @@ impl Sample {
             return Err(Failure::ReplyTooLarge(MAX_REPLY_BYTES));
         }
         let is_paired = begin_pairs(count, self.with_values, reply);
-        for number in 0..count as usize {
-            if is_paired {
-                reply.array(2);
-            }
-            let rank = distinct.get(number).copied().unwrap_or_else(|| random.random_range(0..members));
-            write(rank, self.with_values, reply)?;
-            if reply.position() - start > MAX_REPLY_BYTES {
-                return Err(Failure::ReplyTooLarge(MAX_REPLY_BYTES));
+        let mut rank_of =
+            |number| distinct.get(number).copied().unwrap_or_else(|| random.random_range(0..members));
+        for first in (0..count as usize).step_by(DRAWN_AT_ONCE) {
+            let ranks: Vec<u64> = (first..count as usize).take(DRAWN_AT_ONCE).map(&mut rank_of).collect();
+            for pair in find(&ranks, self.with_values)? {
+                keys.work(WRITING_EFFORT + pair.0.len() + pair.1.len())?;
+                if is_paired {
+                    reply.array(2);
+                }
+                write(pair, self.with_values, reply)?;
+                if reply.position() - start > MAX_REPLY_BYTES {
+                    return Err(Failure::ReplyTooLarge(MAX_REPLY_BYTES));
+                }
             }
         }
         Ok(())

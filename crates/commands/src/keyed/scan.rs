@@ -50,7 +50,12 @@ impl Scan {
 
     /// The next members with their stored values, and the cursor after them.
     pub fn page<'a>(&self, collection: &'a Open<'_>) -> Outcome<(Vec<Pair<'a>>, u64)> {
-        let count = if collection.count() <= FEW_MEMBERS { usize::MAX } else { self.count };
+        self.page_of(collection, collection.count() <= FEW_MEMBERS)
+    }
+
+    /// Of one that `is_small`, it has as many as their bytes allow.
+    pub fn page_of<'a>(&self, collection: &'a Open<'_>, is_small: bool) -> Outcome<(Vec<Pair<'a>>, u64)> {
+        let count = if is_small { usize::MAX } else { self.count };
         Ok(collection.scan(MEMBERS, self.cursor, count)?)
     }
 

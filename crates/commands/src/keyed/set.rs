@@ -7,10 +7,14 @@ use tenure_resp::{Reply, Request, parse_integer};
 
 use super::deadline::Unit;
 use super::string::string_value;
-use super::{check_size, is, put_unless_past, store, whole_pairs};
+use super::{check_size, is, store, whole_pairs};
+use crate::events::Event;
 use crate::failure::{Failure, Outcome};
 use crate::key_positions::declared_pairs;
 use crate::{Access, STRING, Scope};
+
+const SET: &[Event] = &[Event::string("set")];
+const SET_WITH_DEADLINE: &[Event] = &[SET[0], Event::EXPIRE];
 
 #[derive(Clone, Copy)]
 enum Condition<'a> {
@@ -61,6 +65,11 @@ impl<'a> Options<'a> {
         self.expiry.map(|(unit, amount)| unit.parse_positive(amount, keys, command)).transpose()
     }
 
+    #[inline]
+    fn events(&self) -> &'static [Event] {
+        if self.expiry.is_some() { SET_WITH_DEADLINE } else { SET }
+    }
+
     fn require(&mut self, condition: Condition<'a>) -> Outcome {
         match self.condition.replace(condition) {
             Some(Condition::Equals(_)) => Err(Failure::Syntax),
@@ -105,42 +114,46 @@ pub(crate) fn set(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>
         (false, true) => reply.ok(),
         (false, false) => reply.null(),
     }
-    if allowed { store(keys, STRING, deadline_ms, request.argument_bytes(2)) } else { Ok(()) }
+    if allowed {
+        store(keys, STRING, deadline_ms, request.argument_bytes(2), options.events())
+    } else {
+        Ok(())
+    }
 }
 
 pub(crate) fn setnx(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let absent = keys.get(0).is_none();
     reply.count(absent.into());
-    if absent { store(keys, STRING, None, request.argument_bytes(2)) } else { Ok(()) }
+    if absent { store(keys, STRING, None, request.argument_bytes(2), SET) } else { Ok(()) }
 }
 
 pub(crate) fn setex(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let deadline_ms = Unit::SecondsFromNow.parse_positive(request.argument(2), keys, "setex")?;
     reply.ok();
-    store(keys, STRING, Some(deadline_ms), request.argument_bytes(3))
+    store(keys, STRING, Some(deadline_ms), request.argument_bytes(3), SET_WITH_DEADLINE)
 }
 
 pub(crate) fn psetex(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let deadline_ms = Unit::MillisecondsFromNow.parse_positive(request.argument(2), keys, "psetex")?;
     reply.ok();
-    store(keys, STRING, Some(deadline_ms), request.argument_bytes(3))
+    store(keys, STRING, Some(deadline_ms), request.argument_bytes(3), SET_WITH_DEADLINE)
 }
 
 pub(crate) fn getset(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     reply.bulk_or_null(string_value(keys)?);
-    store(keys, STRING, None, request.argument_bytes(2))
+    store(keys, STRING, None, request.argument_bytes(2), SET)
 }
 
 pub(crate) fn mset(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     reply.ok();
-    store_pairs(request, keys, whole_pairs(request, 1, "mset")?, |_| None)
+    store_pairs(request, keys, whole_pairs(request, 1, "mset")?, SET, |_| None)
 }
 
 pub(crate) fn msetnx(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let pairs = whole_pairs(request, 1, "msetnx")?;
     let absent = (0..pairs.len() / 2).all(|key| keys.get(key).is_none());
     reply.count(absent.into());
-    if absent { store_pairs(request, keys, pairs, |_| None) } else { Ok(()) }
+    if absent { store_pairs(request, keys, pairs, SET, |_| None) } else { Ok(()) }
 }
 
 pub(crate) fn msetex(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -162,7 +175,7 @@ pub(crate) fn msetex(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<
     }
     let kept: Vec<_> =
         (0..count).map(|key| keys.get(key)?.own_deadline_ms().filter(|_| options.keep_deadline)).collect();
-    store_pairs(request, keys, 2..2 + count * 2, |key| deadline_ms.or(kept[key]))
+    store_pairs(request, keys, 2..2 + count * 2, options.events(), |key| deadline_ms.or(kept[key]))
 }
 
 /// Writes the keys and values that alternate in `arguments`: all, or none if one is too large.
@@ -170,12 +183,21 @@ fn store_pairs(
     request: &Request,
     keys: &mut Scope<'_>,
     arguments: Range<usize>,
+    events: &[Event],
     deadline_ms: impl Fn(usize) -> Option<u64>,
 ) -> Outcome {
     let values = arguments.skip(1).step_by(2);
     values.clone().try_for_each(|value| check_size(keys, request.argument(value).len()))?;
     for (key, value) in values.enumerate() {
-        put_unless_past(keys, key, STRING, deadline_ms(key), request.argument_bytes(value));
+        let is_past = deadline_ms(key).is_some_and(|deadline_ms| keys.has_passed(deadline_ms));
+        if is_past {
+            keys.tell_if_new(key);
+            keys.delete(key);
+        } else {
+            keys.put(key, STRING, deadline_ms(key), request.argument_bytes(value));
+        }
+        // Unlike `SET`, Valkey's `MSETEX` stores a key whose deadline has passed, and then finds it expired.
+        events.iter().chain(is_past.then_some(&Event::EXPIRED)).for_each(|&event| keys.tell(key, event));
     }
     Ok(())
 }

@@ -7,6 +7,7 @@ use super::arguments::pop_count;
 use super::sample::{Sample, distinct_ranks};
 use super::scan::Scan;
 use crate::collection::{MEMBERS, Open};
+use crate::events::Event;
 use crate::failure::Outcome;
 use crate::{SET, Scope};
 
@@ -15,10 +16,6 @@ fn open_for<'a>(request: &Request, keys: &'a Scope<'_>) -> Outcome<Open<'a>> {
     let set = Open::existing(keys, 0, SET)?;
     set.prefetch(MEMBERS, request.arguments_from(2).map(scattered))?;
     Ok(set)
-}
-
-fn key_at<'a>(set: &'a Open<'_>, rank: u64) -> Outcome<&'a [u8]> {
-    Ok(set.at(MEMBERS, rank)?.ok_or(Error::Damaged)?.0)
 }
 
 pub(crate) fn sadd(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -30,7 +27,7 @@ pub(crate) fn sadd(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_
         }
     }
     reply.count((set.count() - before) as usize);
-    set.finish()?.store(keys)
+    set.finish()?.store(keys, Event::set("sadd"))
 }
 
 pub(crate) fn srem(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -38,7 +35,7 @@ pub(crate) fn srem(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_
     let before = set.count();
     request.arguments_from(2).try_for_each(|member| set.remove(MEMBERS, &scattered(member)).map(drop))?;
     reply.count((before - set.count()) as usize);
-    set.finish()?.store(keys)
+    set.finish()?.store(keys, Event::set("srem"))
 }
 
 pub(crate) fn smove(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -53,15 +50,19 @@ pub(crate) fn smove(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'
     if !destination.contains(MEMBERS, &key)? {
         destination.put_new(MEMBERS, &key, &[])?;
     }
-    [source.finish()?, destination.finish()?].into_iter().try_for_each(|set| set.store(keys))
+    let (source, destination) = (source.finish()?, destination.finish()?);
+    source.store(keys, Event::set("srem"))?;
+    destination.store(keys, Event::set("sadd"))
 }
 
 pub(crate) fn spop(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let count = pop_count(request)?;
     let mut set = Open::existing(keys, 0, SET)?;
     let ranks = distinct_ranks(count.unwrap_or(1), set.count(), keys)?;
-    let popped = ranks.iter().map(|&rank| key_at(&set, rank).map(KeyBuffer::from_slice));
-    let popped = popped.collect::<Outcome<Vec<_>>>()?;
+    let popped = set.at_each(MEMBERS, &ranks, false)?.into_iter();
+    let popped = popped
+        .map(|(key, _)| keys.work(size_of::<KeyBuffer>() + key.len()).map(|()| KeyBuffer::from_slice(key)));
+    let popped = popped.collect::<Result<Vec<_>, Error>>()?;
     match count {
         Some(_) => reply.set(popped.len()),
         None if popped.is_empty() => reply.null(),
@@ -71,7 +72,7 @@ pub(crate) fn spop(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_
         reply.bulk(member_of(&key));
         set.remove_present(MEMBERS, &key)?;
     }
-    set.finish()?.store(keys)
+    set.finish()?.store(keys, Event::set("spop"))
 }
 
 pub(crate) fn scard(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -102,8 +103,10 @@ pub(crate) fn smembers(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>)
 pub(crate) fn srandmember(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let sample = Sample::parse(request, None)?;
     let set = Open::existing(keys, 0, SET)?;
-    sample.reply(set.count(), keys, reply, |rank, _, reply| {
-        key_at(&set, rank).map(|key| reply.bulk(member_of(key)))
+    let find = |ranks: &[u64], _| Ok(set.at_each(MEMBERS, ranks, false)?);
+    sample.reply(set.count(), keys, reply, find, |(key, _), _, reply| {
+        reply.bulk(member_of(key));
+        Ok(())
     })
 }
 

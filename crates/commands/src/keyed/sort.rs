@@ -8,6 +8,7 @@ use super::list::List;
 use super::sort_by;
 use super::sorted::ORDER;
 use crate::collection::{MEMBERS, Open};
+use crate::events::Event;
 use crate::failure::{Failure, Outcome, failure};
 use crate::{LIST, SET, SORTED_SET, Scope, double};
 
@@ -113,5 +114,5 @@ pub(crate) fn sort<const MAY_STORE: bool>(
         reply.count(count);
         list.finish()?
     };
-    stored.store(keys)
+    stored.store(keys, Event::list("sortstore"))
 }

@@ -3,6 +3,7 @@
 use tenure_resp::{Reply, Request};
 
 use super::{begin_values, check_size, entry_of_kind, integer};
+use crate::events::Event;
 use crate::failure::{Failure, Outcome};
 use crate::scope::string;
 use crate::{STRING, Scope};
@@ -47,7 +48,7 @@ pub(crate) fn getdel(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -
     let value = string_value(keys)?;
     reply.bulk_or_null(value);
     if value.is_some() {
-        keys.delete(0);
+        keys.delete_telling(0, Event::DEL);
     }
     Ok(())
 }
@@ -55,14 +56,20 @@ pub(crate) fn getdel(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -
 pub(crate) fn delifeq(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let equal = string_value(keys)? == Some(request.argument(2));
     if equal {
-        keys.delete(0);
+        keys.delete_telling(0, Event::DEL);
     }
     reply.count(equal.into());
     Ok(())
 }
 
 pub(crate) fn append(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
-    patch_at(string_value(keys)?.unwrap_or_default().len(), request.argument(2), keys, reply)
+    patch_at(
+        string_value(keys)?.unwrap_or_default().len(),
+        request.argument(2),
+        Event::string("append"),
+        keys,
+        reply,
+    )
 }
 
 pub(crate) fn setrange(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -73,10 +80,16 @@ pub(crate) fn setrange(request: &Request, keys: &mut Scope<'_>, reply: &mut Repl
         reply.count(old.len());
         return Ok(());
     }
-    patch_at(start, patch, keys, reply)
+    patch_at(start, patch, Event::string("setrange"), keys, reply)
 }
 
-fn patch_at(start: usize, patch: &[u8], keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
+fn patch_at(
+    start: usize,
+    patch: &[u8],
+    event: Event,
+    keys: &mut Scope<'_>,
+    reply: &mut Reply<'_>,
+) -> Outcome {
     // Checked before allocating, because an offset is only a number that the client declared.
     let end = start + patch.len();
     check_size(keys, end)?;
@@ -85,5 +98,6 @@ fn patch_at(start: usize, patch: &[u8], keys: &mut Scope<'_>, reply: &mut Reply<
     value[start..end].copy_from_slice(patch);
     reply.count(value.len());
     keys.put(0, STRING, deadline_ms, value.freeze());
+    keys.tell(0, event);
     Ok(())
 }

@@ -37,6 +37,8 @@ pub struct Need {
     /// Of the levelling that is under way, or was last.
     reason: Reason,
     passes_left: u32,
+    /// It only makes up for another.
+    is_repeat: bool,
     members: Option<BTreeSet<CellId>>,
     /// Members that may not have their share, and have yet to take part in a levelling.
     owed: BTreeSet<CellId>,
@@ -45,13 +47,19 @@ pub struct Need {
 impl Default for Need {
     /// The last planner's goals are lost.
     fn default() -> Need {
-        Need { reason: Reason::Election, passes_left: MOST_PASSES, members: None, owed: BTreeSet::new() }
+        Need {
+            reason: Reason::Election,
+            passes_left: MOST_PASSES,
+            is_repeat: false,
+            members: None,
+            owed: BTreeSet::new(),
+        }
     }
 }
 
 impl Need {
     fn level(&mut self, reason: Reason) {
-        (self.reason, self.passes_left) = (reason, MOST_PASSES);
+        (self.reason, self.passes_left, self.is_repeat) = (reason, MOST_PASSES, false);
     }
 
     /// True if the members have changed.
@@ -73,9 +81,16 @@ impl Need {
         self.level(Reason::Takeover);
     }
 
-    /// The worker has lost a partition, could not be given one that was meant for it, or has missed a levelling.
+    /// The worker has lost a partition, or could not be given one that was meant for it.
     pub fn owe(&mut self, cell: CellId) {
         self.owed.insert(cell);
+    }
+
+    /// It takes no part in this levelling, and is owed another. But while workers are late in turn, each would bring the next.
+    pub fn leave_out(&mut self, cell: CellId) {
+        if !self.is_repeat {
+            self.owe(cell);
+        }
     }
 
     /// Before a pass of the balancer, which gives only to those that `can_take`. Returns why it may level the fleet.
@@ -83,7 +98,9 @@ impl Need {
         let owed = self.owed.len();
         self.owed.retain(|&cell| !can_take(cell));
         if self.owed.len() < owed {
+            let is_repeat = self.passes_left < MOST_PASSES;
             self.level(if self.passes_left > 0 { self.reason } else { Reason::Join });
+            self.is_repeat = is_repeat;
         }
         self.passes_left = self.passes_left.checked_sub(1)?;
         Some(self.reason)

@@ -11,8 +11,10 @@
 //! [`Watch::members`]. After each round or reading: [`Watch::poll_actions`] and [`Watch::poll_readings`].
 
 mod case;
+mod knowledge;
 mod order;
 mod post;
+mod review;
 #[cfg(test)]
 mod tests;
 pub mod timing;
@@ -24,7 +26,7 @@ use std::time::Duration;
 
 use tenure_host::Instant;
 use tenure_partition::SeatState;
-use tenure_pool::{MemberId, Members, PartitionId};
+use tenure_pool::{MemberId, PartitionId};
 
 use crate::bars::Bars;
 use crate::board::cell::Beat;
@@ -32,7 +34,7 @@ use crate::seating::Seating;
 use crate::view::View;
 use crate::worker::{CellId, Identity};
 pub use case::Finding;
-use case::{Case, Reading, Seat};
+use case::{Case, Reading};
 use order::{HEIRS, WatchedRange};
 pub use post::Lateness;
 use post::{Overdue, Post};
@@ -314,120 +316,6 @@ impl Watch {
         actions
     }
 
-    /// Opens cases for the watched ranges whose owners are overdue: at once for the first heir, and a beat later for the
-    /// others, who may then find it in the seats and send clients there.
-    fn review_watched_ranges(&mut self, now: Instant) {
-        let (majority, mut reach, mut due) = (self.seating.majority, HEIRS, Vec::new());
-        self.reach = 0;
-        for watched_range in self.watched_ranges.iter().filter(|_| !self.me.is_leaving) {
-            if self.reach >= reach && watched_range.distance >= HEIRS {
-                break;
-            }
-            self.reach += 1;
-            let overdue = |member| match watched_range.owner {
-                Some(cell) => self
-                    .heard_beats
-                    .overdue(member, cell, watched_range.partitions.clone(), now)
-                    .map(|it| it.by),
-                // A new planner, which waits for the fleet to gather, should have placed it by then.
-                None => (now - self.unowned_since?).checked_sub(2 * LONGEST),
-            };
-            let is_overdue =
-                |by| watched_range.seats.iter().filter(|&&it| overdue(it) >= Some(by)).count() >= majority;
-            if is_overdue(Duration::ZERO) || self.is_out_of_reach(&watched_range.seats, now) {
-                reach += REACH;
-            }
-            let renewed_at = self.opened.get(&watched_range.partitions.start);
-            if is_overdue(Duration::ZERO) && renewed_at.is_none_or(|&then| now - then >= IDLE_BEAT) {
-                let is_late = is_overdue(BEAT);
-                due.extend(
-                    watched_range.partitions.clone().filter(|&at| is_late || watched_range.rank(at) == 0),
-                );
-                self.opened.extend(is_late.then_some((watched_range.partitions.start, now)));
-            }
-        }
-        due.into_iter().for_each(|partition| self.handle_discrepancy(partition, now));
-    }
-
-    fn review_held(&self, partition: PartitionId, case: &mut Case, now: Instant) -> Option<Action> {
-        let (seats, majority) = (self.seating.around(partition).1, self.seating.majority);
-        let rival = case.holder(majority).filter(|&cell| cell != self.me.cell && self.beats_on(case, cell));
-        let is_cut_off = self.is_out_of_reach(seats, now);
-        // The plan names a new owner only once the planner has read the seats, which a stall of the pool prevents.
-        let is_arriving = rival.is_none() && self.plan.plan.placement(partition).target == Some(self.me.cell);
-        let is_planned = case.planned == Some(self.me.cell) || is_arriving;
-        let owner = rival.or((!is_cut_off).then_some(self.me.cell));
-        case.finding = Finding { owner, has_failed: false, is_here: owner == Some(self.me.cell) };
-        (case.is_settled, case.is_marked, case.due_since) = (true, false, None);
-        (!is_planned && !case.finding.is_here).then_some(Action::LetGo)
-    }
-
-    /// The rule itself.
-    fn review_absent(
-        &self,
-        at: PartitionId,
-        case: &mut Case,
-        turn: Duration,
-        now: Instant,
-    ) -> Option<Action> {
-        let (me, majority, planned) = (self.me.cell, self.seating.majority, case.planned);
-        let overdue = |seat: &Seat| match seat.names(planned) {
-            _ if self.heard_beats.count([seat.member], |post| post.takes_beats(now)) == 0 => None,
-            None => match case.appointee.filter(|&cell| cell != me) {
-                None => Some(Overdue { by: now - case.opened_at, is_marked: false }),
-                // Two that take at once may split the seats, and to mend that revokes all that one of them has.
-                Some(cell) => self.heard_beats.overdue(seat.member, cell, at..at + 1, now).or_else(|| {
-                    let by = (case.wanted_at? - case.opened_at).checked_sub(LONGEST)?;
-                    Some(Overdue { by, is_marked: false })
-                }),
-            },
-            Some(cell) if cell == me => Some(Overdue { by: Duration::MAX, is_marked: false }),
-            Some(cell) => self.heard_beats.overdue(seat.member, cell, at..at + 1, now),
-        };
-        let votes = || case.seats.iter().filter_map(|seat| Some((seat, overdue(seat)?)));
-        let holder = case.holder(majority);
-        let has_failed = votes().filter(|(seat, _)| seat.names(planned) != Some(me)).count() >= majority;
-        let is_settled = !has_failed && holder.is_some_and(|cell| cell != me && !self.still_fails(cell, at));
-        let is_named = case.seats.iter().any(|seat| seat.reading.is_some() && seat.names(None) == Some(me));
-
-        // A leaver takes only what it was given, and failed to open. It can hand that on without anyone's being deposed.
-        let may_take = !self.me.is_leaving || holder == Some(me);
-        let due = || votes().filter(|(_, overdue)| overdue.by >= turn && may_take);
-        let due_since = (due().count() >= majority).then(|| case.due_since.unwrap_or(now));
-        let confirmed =
-            || due().filter(|(seat, _)| due_since.is_some_and(|since| seat.was_read_since(since)));
-        let action = (confirmed().count() >= majority).then(|| {
-            let from = holder.or_else(|| confirmed().find_map(|(seat, _)| seat.names(planned)));
-            let cause = match from {
-                _ if confirmed().filter(|it| !it.1.is_marked).count() < majority => Cause::Marked,
-                None => Cause::Unowned,
-                Some(cell) if cell == me => Cause::Named,
-                Some(cell) if self.heard_beats.gone.contains_key(&cell) => Cause::Gone,
-                Some(_) => Cause::Silent,
-            };
-            Action::TakeOver { epoch: case.greatest_epoch(), from, cause }
-        });
-
-        let has_readings = case.seats.iter().any(|seat| seat.reading.is_some());
-        if has_readings {
-            case.is_marked = is_named && !is_settled && (action.is_none() || case.failures > 0);
-        }
-        let owner = if has_readings { holder } else { case.finding.owner };
-        case.finding = Finding { owner: owner.filter(|_| owner != planned), has_failed, is_here: false };
-        (case.is_settled, case.due_since) = (is_settled, due_since);
-        action
-    }
-
-    fn is_over(&self, case: &Case, local: Local, now: Instant) -> bool {
-        let is_listed_alive =
-            case.planned.and_then(|cell| self.plan.worker(cell)).is_some_and(|it| it.is_alive());
-        match local {
-            Local::Held => case.planned == Some(self.me.cell),
-            _ if case.finding.owner.is_some() || case.is_marked => false,
-            _ => case.is_settled && is_listed_alive || now - case.doubted_at > LONGEST,
-        }
-    }
-
     fn assign_wards(&mut self) {
         let mut wards = BTreeMap::from_iter(self.own_seats.iter().map(|&member| (member, BTreeSet::new())));
         let of_watched_ranges = self.watched_ranges[..self.reach]
@@ -448,80 +336,5 @@ impl Watch {
     fn beats_on(&self, case: &Case, cell: CellId) -> bool {
         let seats = case.seats.iter().map(|seat| seat.member);
         self.heard_beats.count(seats, |post| post.beating(cell).is_some()) >= self.seating.majority
-    }
-
-    /// Whether too many of the seats are known not to answer. A partition that is not in view needs a doubt first.
-    pub fn is_out_of_reach(&self, seats: &Members, now: Instant) -> bool {
-        let silent = self.heard_beats.count(seats.iter().copied(), |post| post.is_out_of_reach(now));
-        seats.len() - silent < self.seating.majority
-    }
-
-    pub fn members_out_of_reach(&self, now: Instant) -> impl Iterator<Item = MemberId> {
-        self.heard_beats
-            .posts
-            .iter()
-            .filter(move |(_, post)| post.is_out_of_reach(now))
-            .map(|(&member, _)| member)
-    }
-
-    /// Whether the planned owner of the partition is overdue, for the first heir at least.
-    pub fn is_overdue(&self, at: PartitionId, now: Instant) -> bool {
-        let Some(cell) = self.plan.plan.placement(at).owner else { return false };
-        let seats = self.seating.around(at).1.iter();
-        seats.filter_map(|&member| self.heard_beats.overdue(member, cell, at..at + 1, now)).count()
-            >= self.seating.majority
-    }
-
-    /// How many of this worker's takeovers of the partition have failed in a row.
-    pub fn failures(&self, at: PartitionId) -> u32 {
-        self.cases.get(&at).map_or(0, |case| case.failures)
-    }
-
-    /// False once the worker has taken back its mark on the partition.
-    pub fn still_fails(&self, cell: CellId, at: PartitionId) -> bool {
-        self.heard_beats.count(self.seating.around(at).1.iter().copied(), |post| post.is_content(cell, at))
-            < self.seating.majority
-    }
-
-    /// Whether the worker is watched, and silent wherever it is.
-    pub fn is_silent(&self, cell: CellId, now: Instant) -> bool {
-        self.members().any(|member| self.heard_beats.overdue(member, cell, 0..0, now).is_some())
-            && self
-                .heard_beats
-                .posts
-                .values()
-                .all(|post| !post.takes_beats(now) || post.beating(cell).is_none())
-    }
-
-    pub fn findings(&self) -> impl Iterator<Item = (PartitionId, Finding)> {
-        self.cases.iter().map(|(&at, case)| (at, case.finding)).filter(|it| it.1 != Finding::default())
-    }
-
-    /// The partitions that this worker must mark, besides those that it holds and cannot serve.
-    pub fn marks(&self) -> impl Iterator<Item = PartitionId> {
-        self.cases.iter().filter(|(_, case)| case.is_marked).map(|(&at, _)| at)
-    }
-
-    /// `(member, cell, generation)` for each ward that beats.
-    pub fn beating(&self, now: Instant) -> impl Iterator<Item = (MemberId, CellId, u64)> {
-        let posts = self.heard_beats.posts.iter().filter(move |(_, post)| post.takes_beats(now));
-        posts.flat_map(|(&member, post)| {
-            post.wards().filter_map(move |cell| Some((member, cell, post.beating(cell)?)))
-        })
-    }
-
-    /// The owners for which this worker is among the first heirs.
-    pub fn nearest_owners(&self) -> impl Iterator<Item = CellId> {
-        self.watched_ranges
-            .iter()
-            .take_while(|watched_range| watched_range.distance < HEIRS)
-            .filter_map(|watched_range| watched_range.owner)
-    }
-
-    /// The worst of this worker's own beats, except on one member if the seats can do without one.
-    pub fn lateness(&self, now: Instant) -> Duration {
-        let mut all = Vec::from_iter(self.heard_beats.posts.values().map(|post| post.lateness.at(now)));
-        all.sort_unstable();
-        all.into_iter().nth_back(self.seating.majority - 1).unwrap_or_default()
     }
 }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tenure_control::{Holder, NodeId};
+use tenure_control::{Holder, Intent, NodeId};
 use tenure_host::{Instant, now, sleep_until};
 use tenure_partition::{Error, Partition, Site};
 use tenure_pool::Pool;
@@ -98,11 +98,11 @@ impl Holder for Shelf {
         Ok(())
     }
 
-    async fn receive(&self, id: u16, patience: Duration, is_wanted: impl Fn() -> bool) -> Result<u64, Error> {
+    async fn receive(&self, id: u16, patience: Duration, intent: impl Fn() -> Intent) -> Result<u64, Error> {
         sleep_until(self.receives_from.get()).await;
         let offering = self.site.prepare_offer(id, |bytes| bytes).await?;
         let bytes = offering.bytes_read() as u64;
-        let partition = offering.receive(now() + patience, is_wanted).await?;
+        let partition = offering.receive(now() + patience, intent).await?;
         self.held.borrow_mut().insert(id, (partition, now()));
         Ok(bytes)
     }

@@ -1,5 +1,6 @@
 //! The front's end of a channel to another node's owner.
 
+mod escorting;
 pub mod numbers;
 mod pace;
 mod questions;
@@ -15,14 +16,14 @@ use tenure_orders::link::WINDOW_BYTES;
 use tenure_orders::wire::{self, Notice};
 use tenure_orders::{Answer, OPERATION_BYTES, PartitionId, Work};
 
+use self::escorting::Detention;
 use self::numbers::Numbers;
 use self::pace::Pace;
 pub use self::questions::can_share;
 use self::questions::{Asked, Questions, topic};
 use self::reads::Reads;
 use crate::client::Connection;
-use crate::escort::Gathering;
-use crate::operation::{BriefRead, Operation, Operations, Origin};
+use crate::operation::{BriefRead, Operation, Operations};
 
 /// A question has room for this many reads from the start.
 const FIRST_READERS: usize = 4;
@@ -69,6 +70,7 @@ pub struct Channel {
     pub notices: RefCell<Vec<Notice>>,
     questions: RefCell<Questions>,
     reads: RefCell<Reads>,
+    detention: RefCell<Detention>,
     pub numbers: Rc<Numbers>,
     /// The `answered_below` that the owner has been told.
     acknowledged: Cell<u64>,
@@ -105,6 +107,7 @@ impl Channel {
             notices: RefCell::new(vec![Notice::Opening { front, number, sender }]),
             questions: RefCell::default(),
             reads: RefCell::default(),
+            detention: RefCell::default(),
             numbers: Numbers::new(sender),
             acknowledged: Cell::new(0),
             doubted: RefCell::default(),
@@ -203,7 +206,11 @@ impl Channel {
     /// Waits for something to send, for its [`Pace`], and then for the end of the turn, so that all travels together.
     /// Gives the ids of orders.
     pub async fn next_batch(&self, batch: &mut Vec<u32>) {
-        let has = |orders| self.unsent.borrow().len() >= orders || !self.notices.borrow().is_empty();
+        let has = |orders| {
+            self.unsent.borrow().len() >= orders
+                || !self.notices.borrow().is_empty()
+                || self.detention.borrow().is_due
+        };
         self.has_more.until(|| has(1)).await;
         let wait = self.pace.wait();
         if !wait.is_zero() && self.pending.borrow().len() > self.unsent.borrow().len() {
@@ -213,57 +220,20 @@ impl Channel {
         self.pace.note_batch();
         self.questions.borrow_mut().mark_sent();
         std::mem::swap(batch, &mut self.unsent.borrow_mut());
+        self.detention.borrow_mut().release_into(batch);
     }
 
-    /// Encodes one of a batch, if it is a brief read. `is_escorted`: see [`Self::arrange_escort`].
+    /// Encodes or detains one of a batch, if it is a brief read.
     #[inline]
-    pub fn leave_if_brief(&self, id: u32, is_escorted: bool, output: &mut BytesMut) -> bool {
+    pub fn leave_if_brief(&self, id: u32, output: &mut BytesMut) -> bool {
         let pending = &mut self.pending.borrow_mut()[id as usize];
         let Waiter::Brief(get) = &pending.waiter else { return false };
-        wire::put_get(output, id, get);
-        if is_escorted {
+        if !self.detention.borrow_mut().keeps_read(id, get.session, get.slot) {
+            wire::put_get(output, id, get);
             self.reads.borrow_mut().add(id, (get.session, get.slot));
+            pending.has_left = true;
         }
-        pending.has_left = true;
         true
-    }
-
-    /// S25, for any other order of a gateway's that is about to leave.
-    #[inline]
-    pub fn arrange_escort(&self, id: u32, spell_out: impl Fn(BriefRead) -> Box<Operation>) {
-        let (pending, reads) = (&mut *self.pending.borrow_mut(), &mut *self.reads.borrow_mut());
-        let Operation { order, origin, .. } = &*pending[id as usize].waiter.operations()[0];
-        if !matches!(origin, Origin::Client(..)) || order.work.is_keyless() {
-            return;
-        } else if !order.writes() {
-            return reads.add(id, (order.session, order.slot));
-        }
-        let others = reads.about((order.session, order.slot));
-        if others.is_empty() {
-            return;
-        }
-        for &read in &others {
-            let Pending { waiter, has_left } = pending.remove(read as usize);
-            let waiter = if let Waiter::Brief(get) = waiter { Waiter::One(spell_out(get)) } else { waiter };
-            assert_eq!(pending.insert(Pending { waiter, has_left }), read as usize, "it keeps its id");
-        }
-        let operation = &pending[id as usize].waiter.operations()[0];
-        let ahead = reads
-            .take_ahead_of(&operation.order, others, |id| &pending[id as usize].waiter.operations()[0].order);
-        // A repeat carries those that it did at first, which are all that can be ahead of it.
-        if ahead.is_empty() || operation.order.is_repeat() {
-            return;
-        }
-        let is_a_tools = matches!(&operation.order.work, Work::Call(call) if call.sending().is_some());
-        let mut gathering = Gathering::default();
-        for read in ahead {
-            pending[read as usize]
-                .waiter
-                .operations_mut()
-                .iter_mut()
-                .for_each(|read| gathering.add(read, !is_a_tools));
-        }
-        gathering.give_to(&mut pending[id as usize].waiter.operations_mut()[0]);
     }
 
     /// Has an order of a batch encoded. `encode` is also given the question, if one stands for its work.
@@ -331,6 +301,9 @@ impl Channel {
             return;
         }
         self.reads.borrow_mut().remove(id);
+        if self.detention.borrow_mut().note_answer(id) {
+            self.has_more.notify();
+        }
         let Pending { waiter, .. } = self.pending.borrow_mut().remove(id as usize);
         match waiter {
             Waiter::Brief(get) => settle(spell_out(get), answer),

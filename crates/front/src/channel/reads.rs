@@ -1,4 +1,4 @@
-//! The reads that have left on a gateway's channel, by session and slot, for the write that must carry them (S25).
+//! The reads that have left on a channel, by session and slot, for the write that must carry them (S25).
 
 use rustc_hash::FxHashSet;
 use tenure_orders::Order;
@@ -7,7 +7,7 @@ const LISTS: usize = 256;
 const NONE: u32 = u32::MAX;
 
 /// A session and a slot.
-type Topic = (u64, u16);
+pub type Topic = (u64, u16);
 
 #[derive(Clone, Copy)]
 struct Link {
@@ -61,39 +61,32 @@ impl Reads {
         found
     }
 
-    /// Those of the write's topic that may share a key with it. S33: a script may use any key of its slot.
-    ///
-    /// A read that shares a key with one of them is taken too. If it were run again, it could see that key later than a read
-    /// behind it did.
-    pub fn take_ahead_of<'a>(
-        &mut self,
-        write: &'a Order,
-        mut others: Vec<u32>,
-        order_of: impl Fn(u32) -> &'a Order,
-    ) -> Vec<u32> {
-        let (mut taken, mut keys, mut latest, mut looked_at) =
-            (Vec::new(), FxHashSet::default(), Some(write), 0);
-        while let Some(order) = latest.filter(|_| !others.is_empty()) {
-            let before = keys.len();
-            keys.extend(keys_of(order));
-            if order.work.has_script() {
-                taken.append(&mut others);
-            } else if keys.len() > before {
-                let shares =
-                    |read: &'a Order| read.work.has_script() || keys_of(read).any(|key| keys.contains(key));
-                taken.extend(others.extract_if(.., |id| shares(order_of(*id))));
-            }
-            latest = taken.get(looked_at).map(|&id| order_of(id));
-            looked_at += 1;
-        }
-        taken.iter().for_each(|&id| self.remove(id));
-        taken
-    }
-
     #[inline]
     fn link(&mut self, id: u32) -> Option<&mut Link> {
         self.links.get_mut(id as usize)?.as_mut()
     }
+}
+
+/// Those of the write's topic that may share a key with it. S33: a script may use any key of its slot.
+///
+/// A read that shares a key with one of them is taken too. If it were run again, it could see that key later than a read
+/// behind it did.
+pub fn ahead_of<'a>(write: &'a Order, mut others: Vec<u32>, order_of: impl Fn(u32) -> &'a Order) -> Vec<u32> {
+    let (mut taken, mut keys, mut latest, mut looked_at) = (Vec::new(), FxHashSet::default(), Some(write), 0);
+    while let Some(order) = latest.filter(|_| !others.is_empty()) {
+        let before = keys.len();
+        keys.extend(keys_of(order));
+        if order.work.has_script() {
+            taken.append(&mut others);
+        } else if keys.len() > before {
+            let shares =
+                |read: &'a Order| read.work.has_script() || keys_of(read).any(|key| keys.contains(key));
+            taken.extend(others.extract_if(.., |id| shares(order_of(*id))));
+        }
+        latest = taken.get(looked_at).map(|&id| order_of(id));
+        looked_at += 1;
+    }
+    taken
 }
 
 #[inline]
@@ -138,13 +131,8 @@ mod tests {
         (0..).zip(&ahead).for_each(|(id, read)| reads.add(id, (read.session, read.slot)));
         answered.iter().for_each(|&id| reads.remove(id));
         let write = order(write);
-        let mut take = || {
-            let others = reads.about((write.session, write.slot));
-            reads.take_ahead_of(&write, others, |id| &ahead[id as usize])
-        };
-        let (first, second) = (take(), take());
-        assert_eq!(second, []);
-        first.into_iter().collect()
+        let others = reads.about((write.session, write.slot));
+        ahead_of(&write, others, |id| &ahead[id as usize]).into_iter().collect()
     }
 
     #[test]

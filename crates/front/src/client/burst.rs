@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use tenure_host::{Instant, now};
 
+use super::Ticket;
+
 /// Libraries send a shorter pipeline in one piece.
 const LONG_BYTES: u64 = 2 << 10;
 /// Many tasks that share a connection may never all have their answers. After this long, a gap in their bytes will do.
@@ -18,11 +20,15 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub struct Burst {
     /// As a count of the connection's bytes.
     began_at: Cell<u64>,
+    /// Of its first request.
+    pub first_ticket: Cell<Ticket>,
     /// The slot of the latest requests, if one of them was a write that was taken on.
     written_slot: Cell<Option<u16>>,
     /// Since when they have been kept from a redirect.
     kept_since: Cell<Option<Instant>>,
     was_drained: Cell<bool>,
+    /// Of the first and the latest request that may change or publish anything.
+    writes: Cell<Option<(Ticket, Ticket)>>,
     /// The rest is kept only for the libraries of `commands::pipelines`.
     pub last_slot: Cell<u16>,
     /// Of the latest request.
@@ -47,6 +53,29 @@ impl Burst {
         if is_alone || is_whole && self.kept_since.get().is_some_and(|since| since.elapsed() >= PATIENCE) {
             self.end_run();
         }
+    }
+
+    /// Before [`note_read`](Self::note_read), for a read that follows the answers to all earlier requests.
+    #[inline]
+    pub fn begin(&self, ticket: Ticket, received: u64) {
+        self.first_ticket.set(ticket);
+        // A long pipeline comes in pieces, and one of them may happen to end with a request.
+        if self.was_drained.get() && !self.is_long(received) {
+            self.writes.set(None);
+        }
+    }
+
+    #[inline]
+    pub fn note_write(&self, ticket: Ticket) {
+        self.writes.update(|writes| Some((writes.map_or(ticket, |(first, _)| first), ticket)));
+    }
+
+    pub fn has_write_before(&self, ticket: Ticket) -> bool {
+        self.writes.get().is_some_and(|(first, _)| first < ticket)
+    }
+
+    pub fn has_write_after(&self, ticket: Ticket) -> bool {
+        self.writes.get().is_some_and(|(_, latest)| latest > ticket)
     }
 
     pub fn is_long(&self, received: u64) -> bool {
@@ -83,5 +112,24 @@ impl Burst {
     fn end_run(&self) {
         self.written_slot.set(None);
         self.kept_since.set(None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_is_forgotten_only_after_a_burst_that_came_in_one_piece() {
+        let burst = Burst::default();
+        burst.note_read(0, true, true, true);
+        burst.note_write(0);
+        let remembered =
+            [(1, LONG_BYTES), (2, 2 * LONG_BYTES), (3, 2 * LONG_BYTES + 20)].map(|(ticket, received)| {
+                burst.begin(ticket, received);
+                burst.note_read(received, true, true, true);
+                burst.has_write_before(ticket)
+            });
+        assert_eq!(remembered, [true, true, false]);
     }
 }

@@ -5,15 +5,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tenure_host::{Signal, Stream};
 
 use super::anonymous::AnonymousClients;
 use super::arena::Arena;
 use super::connection::{Connection, Port};
-use super::life::Life;
+use super::lingering::Lingering;
+use super::output::Encoded;
 use super::pauses::Pauses;
 use super::quirks::{Quirk, map_life};
 use super::rotation::Rotation;
+use super::sharing::{LEAST_SHARED_BYTES, Sharing};
 use crate::flight::Flight;
 
 const READ_ARENA_BYTES: usize = 1 << 20;
@@ -29,11 +32,13 @@ pub struct Clients {
     pub write_wanted: Signal,
     pub arena: RefCell<Arena>,
     /// The sum of what each connection was last charged for its buffers.
-    pub buffered_bytes: Cell<usize>,
+    pub charged_bytes: Cell<usize>,
+    sharing: Rc<Sharing>,
     pub flight: Rc<Flight>,
     pub most_bytes: usize,
     pub pauses: Pauses,
     pub anonymous: AnonymousClients,
+    pub lingering: Lingering,
 }
 
 impl Clients {
@@ -44,11 +49,13 @@ impl Clients {
             to_write: RefCell::default(),
             write_wanted: Signal::default(),
             arena: RefCell::new(Arena::new(READ_ARENA_BYTES)),
-            buffered_bytes: Cell::new(0),
+            charged_bytes: Cell::new(0),
+            sharing: Rc::default(),
             flight: flight.into(),
             most_bytes,
             anonymous: AnonymousClients::default(),
             pauses: Pauses::default(),
+            lingering: Lingering::default(),
         }
     }
 
@@ -59,7 +66,23 @@ impl Clients {
     /// Of all the front's requests and replies.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.buffered_bytes.get() + self.flight.bytes()
+        self.buffered_bytes() + self.flight.bytes()
+    }
+
+    /// A connection is charged just after it is given a reply, so the sum may lag.
+    #[inline]
+    pub fn buffered_bytes(&self) -> usize {
+        self.charged_bytes.get().saturating_sub(self.sharing.repeated_bytes())
+    }
+
+    /// A reply as a connection keeps it.
+    #[inline]
+    pub fn hold(&self, reply: Bytes) -> Encoded {
+        if reply.len() < LEAST_SHARED_BYTES {
+            Encoded::Whole(reply)
+        } else {
+            Encoded::Shared(self.sharing.hold(reply).into())
+        }
     }
 
     /// Counts the replies that the connection expects, and those that it is reading if it keeps up.
@@ -92,17 +115,24 @@ impl Clients {
 
     /// Takes no more requests, and closes the connection once it has had its replies.
     pub fn end(&self, connection: &Rc<Connection>) {
-        if !connection.is_ending() {
-            connection.go_to(Life::Ending);
-        }
+        connection.cut_short();
         self.want_write(connection);
     }
 
-    /// Closes at once. Returns the socket, for a caller that has another use for it.
+    /// S72. Closes a connection that has finished sending, and lets its client read what was sent.
+    pub fn release(&self, connection: &Connection) {
+        let lingers = connection.lingers();
+        if let Some(stream) = self.close(connection).filter(|_| lingers) {
+            self.lingering.add(stream, connection.used_at());
+        }
+    }
+
+    /// Closes at once, and so only if the client has gone, or does not read. Returns the socket, for a caller that has
+    /// another use for it.
     pub fn close(&self, connection: &Connection) -> Option<Stream> {
         self.connections.borrow_mut().remove(&connection.id);
         self.anonymous.remove(connection);
-        self.buffered_bytes.update(|bytes| bytes - connection.charged.take());
+        self.charged_bytes.update(|bytes| bytes - connection.charged.take());
         let stream = connection.shut();
         self.note_replies(connection);
         stream

@@ -25,6 +25,7 @@ use super::quirks::Quirk;
 use super::refusals::Refusals;
 use super::rotation::{Standing, Visited};
 use super::session::{Role, Session};
+use crate::fate::Fate;
 use crate::flight::Flight;
 use crate::latency::Timing;
 
@@ -68,6 +69,7 @@ pub struct Connection {
     pub timers: Timers,
     /// Of the request that was taken last.
     pub latest: Cell<Timing>,
+    written_at: Cell<Instant>,
     pub(super) anonymous_since: Cell<Option<Instant>>,
     pub session: RefCell<Session>,
     /// Has sent a key to the cluster port, so its client's slot map names this node.
@@ -144,6 +146,7 @@ impl Connection {
             intake: Cell::new(Intake::Open),
             timers: Timers::default(),
             latest: Cell::default(),
+            written_at: Cell::default(),
             anonymous_since: Cell::new(None),
             session: RefCell::default(),
             follows_map: Cell::new(false),
@@ -184,6 +187,16 @@ impl Connection {
         self.session.borrow().quirks.has(quirk)
     }
 
+    /// Whether its user has `unguarded-watch`, the mark of software that was written for Valkey and cannot be changed.
+    pub fn is_unchangeable(&self) -> bool {
+        self.session.borrow().user.as_ref().is_some_and(|user| user.watches_unguarded)
+    }
+
+    /// S114: whether it outlives an outage only if that looks like a restart of Valkey, as Celery does.
+    pub fn expects_restarts(&self) -> bool {
+        self.port != Port::Cluster && self.has(Quirk::KnowsOnlyLoading) && self.is_unchangeable()
+    }
+
     /// The client has given up, unless it closed only its sending half.
     pub fn has_hung_up(&self) -> bool {
         self.stream.borrow().as_ref().is_none_or(Stream::has_hung_up)
@@ -213,8 +226,18 @@ impl Connection {
         self.stream.borrow().as_ref().is_none_or(|stream| self.lateness.has_given_up(|| hung_up_at(stream)))
     }
 
-    pub fn finish_sending(&self) {
-        self.stream.borrow().iter().for_each(Stream::finish_sending);
+    /// False while the socket has yet to take some of what was written. The connection's task is woken when it may.
+    pub fn finish_sending(&self) -> bool {
+        let has_finished = self.stream.borrow().as_ref().is_none_or(Stream::finish_sending);
+        if !has_finished {
+            self.is_writable();
+        }
+        has_finished
+    }
+
+    /// When it last took a request or sent a reply.
+    pub(super) fn used_at(&self) -> Instant {
+        self.written_at.get().max(self.latest.get().began())
     }
 
     pub fn acknowledge(&self) {
@@ -263,7 +286,7 @@ impl Connection {
             self.output.borrow_mut().replace_after(ticket, format!("-MOVED {slot} ").as_bytes(), reply);
         }
         // It would lie in a pool, and refuse the slot long after the outage.
-        if reply.starts_with(b"-TRYAGAIN") && self.has(Quirk::HasFewTries) {
+        if Fate::of(reply) == Fate::Refused && self.has(Quirk::HasFewTries) {
             self.retire();
         }
     }
@@ -273,6 +296,10 @@ impl Connection {
         self.parked_bytes() > 0
             || self.input.borrow().bytes() > 0
             || !self.takes_requests() && self.is_readable()
+    }
+
+    pub fn has_unread_bytes(&self) -> bool {
+        self.arrived_bytes() > self.input.borrow().received_bytes()
     }
 
     /// A burst may end here.
@@ -356,9 +383,14 @@ impl Connection {
     #[inline]
     pub fn is_finished(&self) -> bool {
         // Closing a socket that has unread bytes would reset it, and lose the replies that it still holds.
-        matches!(self.life(), Life::Ending | Life::Closed)
+        self.is_ending()
             && !self.owes_replies()
-            && !(self.input.borrow().is_dropping() && self.is_readable())
+            && (self.lingers() || !(self.input.borrow().is_dropping() && self.is_readable()))
+    }
+
+    /// Whether its socket is kept after the close. A caller that has not logged in must not be able to keep one.
+    pub(super) fn lingers(&self) -> bool {
+        self.session.borrow().role != Role::Anonymous && !self.input.borrow().has_ended()
     }
 
     /// If not, it is visited when it is.
@@ -391,6 +423,9 @@ impl Connection {
             Reading::Ahead => self.input.borrow_mut().read_ahead_from(stream),
         })?;
         if received() > before {
+            if is_alone && self.parked_bytes() == 0 {
+                self.burst.begin(self.output.borrow().next_ticket(), before);
+            }
             self.burst.note_read(before, is_alone, is_whole, !self.is_readable());
         }
         if self.ends_withholding() { self.write() } else { Ok(()) }
@@ -407,6 +442,9 @@ impl Connection {
     }
 
     fn write_at_most(&self, bytes: usize) -> io::Result<()> {
+        if self.output.borrow().has_ready_bytes() {
+            self.written_at.set(tenure_host::latest_reading());
+        }
         self.with_stream(|stream| self.output.borrow_mut().write_to(stream, bytes))?;
         if !self.refusals.borrow().is_empty() {
             let orders_redirects = || !self.has(Quirk::ScattersRedirects);

@@ -1,25 +1,19 @@
 //! Fingerprints: what a connection's first requests show of its library. No other file looks at them.
 //!
-//! They refuse `WATCH` to clients that would lose it unnoticed. They also give two clients the name that their defaults
-//! leave out: iovalkey and ioredis 5.4 declare none, and redis-rs declares one for both its clients.
-
-use std::cell::RefCell;
-use std::collections::{BTreeSet, VecDeque};
-use std::time::Duration;
+//! They tell which clients may watch (S70). They also give some clients the name that they leave out: iovalkey
+//! and ioredis 5.4 declare none, go-redis may be told not to, and redis-rs declares one for both its clients.
+//!
+//! Libraries ignore the errors that their greetings get. So what a request declares counts even if it is refused.
 
 use tenure_commands::ServerCommand::{self, Auth, Client, Hello, Info, Ping, ReadMode, Select};
-use tenure_host::{Instant, now};
-use tenure_resp::{Protocol, Request};
+use tenure_resp::Request;
 
-use super::quirks::{self, BLOCKING_REDIS_RS, IOREDIS, Quirks};
-use super::{Connection, Port, Session};
+use super::quirks::{self, BLOCKING_REDIS_RS, IOREDIS, NAMELESS_GO_REDIS, Quirks};
+use super::{Connection, Session};
 
-/// A greeting's `PING` follows its first request within this long. A later one is a program's, or a pool's.
-const AT_ONCE: Duration = Duration::from_secs(1);
-/// In each list of [`Acquaintances`].
-const MOST_NAMES: usize = 256;
-/// GLIDE's cluster client opens such a connection to each node, beside the one for keys.
-const GLIDES_MANAGER: &str = "glide_management_connection";
+const WATCHERS_PREFIX: &str = "watch:";
+/// Of a library's name. Only its start is ever compared.
+const LIBRARY_BYTES: usize = 32;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Habit {
@@ -27,13 +21,13 @@ enum Habit {
     Unknown,
     /// A `PING` before the greeting, as from redis-py's health check.
     ChecksHealth,
-    /// A `PING` after it, as from GLIDE's cluster client.
+    /// A `PING` after it.
     ChecksOnce,
-    /// Two, as from redis-rs's blocking one, and sometimes GLIDE's.
+    /// Two, as from redis-rs's blocking cluster client.
     ChecksTwice,
     /// As GLIDE's plain client does.
     AsksRole,
-    /// As redis-py and node-redis do, and GLIDE does not.
+    /// As redis-py and node-redis do.
     AsksForNotices,
     /// Its ready check, or its mix of lower and upper case.
     GreetsAsIoredis,
@@ -45,139 +39,125 @@ enum Habit {
 pub struct Greeting {
     habit: Habit,
     requests: u64,
-    began: Option<Instant>,
-    /// Whether the client's name came in it, and so is repeated at a reconnection. A program's own command is not.
+    library: String,
+    has_version: bool,
+    /// As go-redis's does, whatever its options.
+    begins_with_lower_hello: bool,
+    /// The client has asked for a name that begins with `watch:`.
+    always_watches: bool,
+    /// It has given its library such a name.
+    library_watches: bool,
+    /// Whether that name came in it, and so is repeated at a reconnection. A program's own command is not.
     has_name: bool,
 }
 
-impl Connection {
-    /// For a server command that has just been read. Any request that is no part of a greeting ends the greeting.
-    pub fn note_greeting(&self, command: ServerCommand, request: &Request) {
-        let (earlier, session) = (self.output.borrow().next_ticket(), &mut *self.session.borrow_mut());
-        let greeting = &mut session.greeting;
-        if earlier != greeting.requests
+impl Greeting {
+    fn note_declarations(&mut self, command: ServerCommand, request: &Request, earlier: u64) {
+        let is = |word: &[u8], text: &str| word.eq_ignore_ascii_case(text.as_bytes());
+        match (command, &Vec::from_iter(request.arguments_from(1).take(6))[..]) {
+            (Client, &[option, name]) | (Hello, &[_, option, name, ..] | &[_, _, _, _, option, name])
+                if is(option, "setname") && name.starts_with(WATCHERS_PREFIX.as_bytes()) =>
+            {
+                self.always_watches = true;
+                // Libraries give the name before their version, and before the requests that show their habits.
+                self.has_name |=
+                    earlier == self.requests && !self.has_version && self.habit == Habit::Unknown;
+            }
+            (Client, &[option, field, text]) if is(option, "setinfo") && !text.is_empty() => {
+                self.has_version |= is(field, "lib-ver");
+                if is(field, "lib-name") {
+                    // redis-rs has no option for a client's name, but has one for its own.
+                    let declared = text.strip_prefix(WATCHERS_PREFIX.as_bytes());
+                    self.library_watches = declared.is_some();
+                    self.always_watches |= self.library_watches;
+                    let text = declared.filter(|rest| !rest.is_empty()).unwrap_or(text);
+                    // The greeting is still going on.
+                    self.has_name |= self.always_watches && self.library.is_empty();
+                    self.library = String::from_utf8_lossy(&text[..text.len().min(LIBRARY_BYTES)]).into();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn full_library(&self) -> &str {
+        match self.habit {
+            Habit::GreetsAsIoredis if self.library.is_empty() => IOREDIS,
+            Habit::ChecksTwice if self.is(&["redis-rs"]) => BLOCKING_REDIS_RS,
+            _ if self.library.is_empty() && self.begins_with_lower_hello => NAMELESS_GO_REDIS,
+            _ => &self.library,
+        }
+    }
+
+    fn is(&self, libraries: &[&str]) -> bool {
+        quirks::is_among(&self.library, libraries)
+    }
+
+    /// Only a request that is no part of a greeting ends the greeting. Time does not, since either end may stand still
+    /// between two of its steps.
+    fn note_habit(&mut self, command: ServerCommand, request: &Request, earlier: u64) {
+        if earlier != self.requests
             || !matches!(command, Auth | Client | Hello | Info | Ping | ReadMode | Select)
         {
             return;
         }
-        greeting.requests += 1;
-        let began = *greeting.began.get_or_insert_with(now);
-        greeting.habit = match (greeting.habit, &Vec::from_iter(request.arguments_from(0).take(3))[..]) {
+        self.requests += 1;
+        self.begins_with_lower_hello |= earlier == 0 && request.argument(0) == b"hello";
+        self.habit = match (self.habit, &Vec::from_iter(request.arguments_from(0).take(3))[..]) {
             (Habit::Unknown, [b"PING"]) if earlier == 0 => Habit::ChecksHealth,
-            // Each step of its greeting waits for the program's event loop, for any time.
             (Habit::Unknown, [b"info"] | [b"client", b"MAINT_NOTIFICATIONS", _] | [b"hello", _, b"AUTH"]) => {
                 Habit::GreetsAsIoredis
             }
             (Habit::Unknown, [b"ping"]) => Habit::PingsInLowerCase,
-            _ if began.elapsed() >= AT_ONCE => return,
             (Habit::Unknown, [b"CLIENT", b"MAINT_NOTIFICATIONS", _]) => Habit::AsksForNotices,
             (Habit::Unknown, [b"INFO", b"REPLICATION"]) => Habit::AsksRole,
             (Habit::Unknown, [b"PING" | b"READONLY"]) => Habit::ChecksOnce,
             (Habit::ChecksOnce, [b"PING"]) => Habit::ChecksTwice,
             _ => return,
         };
-        session.quirks = Quirks::of(session.full_library());
+    }
+}
+
+impl Connection {
+    /// For a server command that has just been read, whether or not it may run.
+    pub fn note_greeting(&self, command: ServerCommand, request: &Request) {
+        let (earlier, session) = (self.output.borrow().next_ticket(), &mut *self.session.borrow_mut());
+        if earlier == session.greeting.requests || matches!(command, Client | Hello) {
+            session.greeting.note_declarations(command, request, earlier);
+            session.greeting.note_habit(command, request, earlier);
+            session.quirks = Quirks::of(session.greeting.full_library());
+        }
     }
 }
 
 impl Session {
-    /// Libraries give the name before their version, and before the requests that show their habits.
     pub fn set_name(&mut self, name: String) {
-        self.greeting.has_name = self.library_version.is_empty() && self.greeting.habit == Habit::Unknown;
+        self.greeting.always_watches = name.starts_with(WATCHERS_PREFIX) || self.greeting.library_watches;
         self.name = name;
     }
 
-    pub fn set_library(&mut self, library: String) {
-        // The greeting is still going on.
-        self.greeting.has_name |= self.library.is_empty();
-        self.library = library;
-        self.quirks = Quirks::of(self.full_library());
+    /// Whether the client has declared, by its name, that it watches for every transaction.
+    pub fn always_watches(&self) -> bool {
+        self.greeting.always_watches
     }
 
-    fn full_library(&self) -> &str {
-        match self.greeting.habit {
-            Habit::GreetsAsIoredis if self.library.is_empty() => IOREDIS,
-            Habit::ChecksTwice if quirks::is_among(&self.library, &["redis-rs"]) => BLOCKING_REDIS_RS,
-            _ => &self.library,
-        }
-    }
-}
-
-/// What a front has seen of libraries on other connections.
-#[derive(Default)]
-pub struct Acquaintances {
-    /// The other names and versions that programs have given to GLIDE, newest first. In RESP2 only its manager gives it away.
-    glides: RefCell<VecDeque<(String, String)>>,
-    /// Those that have asked a gateway for its map. Nothing else tells their cluster clients from their plain ones.
-    with_maps: RefCell<BTreeSet<String>>,
-}
-
-impl Acquaintances {
-    pub fn note_name(&self, session: &Session) {
-        if session.name == GLIDES_MANAGER && quirks::is_unknown(&session.library) {
-            let glide = (session.library.clone(), session.library_version.clone());
-            let glides = &mut self.glides.borrow_mut();
-            glides.retain(|known| *known != glide);
-            glides.push_front(glide);
-            glides.truncate(MOST_NAMES);
-        }
-    }
-
-    pub fn note_map(&self, Session { library, .. }: &Session) {
-        if !library.is_empty() && !self.may_have_map(library) {
-            self.with_maps.borrow_mut().insert(library.clone());
-        }
-    }
-
-    fn may_have_map(&self, library: &str) -> bool {
-        let with_maps = self.with_maps.borrow();
-        with_maps.len() == MOST_NAMES || with_maps.contains(library)
-    }
-
-    /// For a client that may not watch: what it is taken for, and how to avoid being mistaken for that.
-    ///
-    /// redis-rs reconnects unnoticed as a cluster client, and in RESP3. node-redis's cluster client routes a transaction
-    /// anew, and redis-py's health check reconnects.
-    pub fn loser_of_watches(&self, connection: &Connection) -> Option<(&'static str, &'static str)> {
-        let session = connection.session.borrow();
-        let Session { library, library_version, greeting: Greeting { habit, has_name, .. }, .. } = &*session;
-        let is = |names| quirks::is_among(library, names);
-        let is_cluster = connection.port == Port::Cluster || self.may_have_map(library);
-        let is_resp3 = session.protocol == Protocol::Resp3;
-        let greets_as_glide = session.name == GLIDES_MANAGER
-            || *habit == Habit::AsksRole
-            || matches!(habit, Habit::ChecksOnce | Habit::ChecksTwice) && is_resp3
-            || is_cluster
-                && self.glides.borrow().iter().any(|it| (&it.0, &it.1) == (library, library_version));
-        let loser = if library.is_empty() && *habit == Habit::AsksForNotices && is_cluster {
-            (
-                "this client gives no name and greets as node-redis does, whose cluster client",
-                "; if it is not node-redis, send CLIENT SETINFO LIB-NAME with its name",
-            )
-        } else if library.is_empty() && *habit == Habit::GreetsAsIoredis {
-            (
-                "this client gives no name and greets as ioredis does, which",
-                "; if it is not ioredis, send CLIENT SETINFO LIB-NAME with its name",
-            )
-        } else if quirks::is_unknown(library) && greets_as_glide {
-            (
-                "this client greets as GLIDE does, which",
-                "; if it is not GLIDE, do not begin with INFO REPLICATION, nor in RESP3 with PING or READONLY",
-            )
-        } else if is(&[IOREDIS, "iovalkey", "glide"])
-            || is(&["redis-rs"]) && (is_cluster || is_resp3)
-            || is(&["node-redis"]) && is_cluster
-            || is(&["redis-py", "valkey-py"]) && *habit == Habit::ChecksHealth
-        {
-            ("this client library, as it is set up,", "")
-        } else {
-            return None;
+    /// S70. For a client that may not watch: what it is taken for.
+    pub fn loser_of_watches(&self) -> Option<&'static str> {
+        let greeting = &self.greeting;
+        // redis-py's health check reconnects unnoticed. So does redis-rs's manager, which greets as its plain client does.
+        let reports_lost_watches = greeting.is(&["go-redis"])
+            || greeting.is(&["redis-py", "valkey-py"]) && greeting.habit != Habit::ChecksHealth;
+        let loser = match greeting.habit {
+            _ if reports_lost_watches => return None,
+            _ if !greeting.library.is_empty() => "this client library, as it is set up,",
+            Habit::AsksForNotices => "this client gives no library name and greets as node-redis does, which",
+            Habit::GreetsAsIoredis => "this client gives no library name and greets as ioredis does, which",
+            _ => return None,
         };
-        match session.always_watches() {
-            true => {
-                (!has_name).then_some(("this client's name is no part of its greeting, so its library", ""))
-            }
-            false => Some(loser),
+        match (greeting.always_watches, greeting.has_name) {
+            (true, true) => None,
+            (true, false) => Some("this client's name is no part of its greeting, so its library"),
+            (false, _) => Some(loser),
         }
     }
 }

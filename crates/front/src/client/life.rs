@@ -1,22 +1,21 @@
 //! A connection's states and timers. Nothing here does any I/O: `serving` acts on them.
 //!
 //! ```text
-//!            a refused slot         it could be served,          quiet, and
-//!            is asked for           or the node leaves           few replies            all sent
+//!            a refused slot         it could be served,          its burst              all sent
+//!            is asked for           or the node leaves           has ended
 //! Serving <----------------> Considered ------------> Retiring ------------> Ending ----------> Closed
-//!                                                        |                     ^
-//!                                                        +----> Lingering -----+
 //! ```
 //!
-//! A state may be skipped, and only `Considered` goes back. Requests are taken until `Lingering` or `Ending`, while the
-//! [`Intake`] is open.
+//! A state may be skipped, and only `Considered` goes back. Requests are taken until `Ending`, while the [`Intake`] is open.
+//! The socket outlives `Closed`: see [`super::lingering`].
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::time::Duration;
 
-use tenure_host::{Instant, now};
+use tenure_host::{Instant, Stream, now};
 
-use super::{Connection, Port};
+use super::{Connection, Port, Ticket};
 
 /// Quiet is counted in looks, so that this front's own pause is not taken for the client's.
 pub const LOOK: Duration = Duration::from_millis(25);
@@ -24,6 +23,11 @@ pub const LOOK: Duration = Duration::from_millis(25);
 const WITHHOLDING: Duration = Duration::from_millis(50);
 /// A slot is refused meanwhile, and ioredis gives up at the sixteenth redirect.
 const PATIENCE: Duration = Duration::from_millis(400);
+/// M11: a connection that many tasks share falls quiet once each of them has come to it, which takes about ten answers'
+/// time. So each look that an answer outlasts adds this to both spans above...
+const SLACK: Duration = Duration::from_millis(100);
+/// ...up to this, which leaves a request time for two such waits within the promised 5 s.
+const MOST_SLACK: Duration = Duration::from_millis(1600);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Life {
@@ -32,9 +36,7 @@ pub enum Life {
     Considered(u16),
     /// It is closed at the end of a burst. See `serving::retiring`.
     Retiring(Retirement),
-    /// It stays open for its client to read the last replies.
-    Lingering,
-    /// It is closed once its replies have been sent.
+    /// It is closed once its replies have been sent. Whatever its client still sends is dropped.
     Ending,
     Closed,
 }
@@ -47,7 +49,26 @@ pub struct Retirement {
     /// The connection's bytes at the last look.
     pub received: u64,
     pub quiet_looks: u32,
+    pub slack: Slack,
     withheld_since: Option<Instant>,
+}
+
+/// The time that slow answers have added to a retirement.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Slack {
+    pub given: Duration,
+    most: Duration,
+    /// The next ticket, at the last look.
+    taken_until: Ticket,
+}
+
+impl Slack {
+    /// At each look, with the tickets from the first that awaits its answer.
+    pub fn note(&mut self, awaited: Range<Ticket>) {
+        if awaited.start < std::mem::replace(&mut self.taken_until, awaited.end) {
+            self.given = self.most.min(self.given + SLACK);
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,11 +92,9 @@ pub enum Timer {
     Backlog,
     /// The next step of a state between `Serving` and `Ending`.
     Retirement,
-    /// The end of [`Life::Lingering`].
-    Linger,
 }
 
-const TIMERS: [Timer; 4] = [Timer::HangUp, Timer::Backlog, Timer::Retirement, Timer::Linger];
+const TIMERS: [Timer; 3] = [Timer::HangUp, Timer::Backlog, Timer::Retirement];
 
 #[derive(Default)]
 pub struct Timers {
@@ -109,9 +128,8 @@ impl Life {
         match self {
             Life::Serving | Life::Considered(_) => 0,
             Life::Retiring(_) => 1,
-            Life::Lingering => 2,
-            Life::Ending => 3,
-            Life::Closed => 4,
+            Life::Ending => 2,
+            Life::Closed => 3,
         }
     }
 }
@@ -134,7 +152,7 @@ impl Connection {
     /// Whether it will take no more requests.
     #[inline]
     pub fn is_ending(&self) -> bool {
-        matches!(self.life(), Life::Lingering | Life::Ending | Life::Closed)
+        matches!(self.life(), Life::Ending | Life::Closed)
     }
 
     #[inline]
@@ -156,6 +174,23 @@ impl Connection {
         }
     }
 
+    /// Before its transport would cut it, in the middle of a reply.
+    #[inline]
+    pub fn retire_if_worn(&self) {
+        if self.stream.borrow().as_ref().is_some_and(Stream::is_wearing_out) {
+            self.retire_within(PATIENCE);
+        }
+    }
+
+    /// For a slot that it has redirected, and that has come back. No fault has occurred, so nothing should fail.
+    pub fn retire_gently(&self) {
+        self.retire();
+        if let Life::Retiring(mut retirement) = self.life() {
+            retirement.slack.most = MOST_SLACK;
+            self.go_to(Life::Retiring(retirement));
+        }
+    }
+
     pub fn retire_within(&self, patience: Duration) {
         if let Life::Serving | Life::Considered(_) = self.life() {
             let received = self.input.borrow().received_bytes();
@@ -164,17 +199,18 @@ impl Connection {
                 patience,
                 received,
                 quiet_looks: 0,
+                slack: Slack::default(),
                 withheld_since: None,
             }));
             self.set_timer(Timer::Retirement, LOOK);
         }
     }
 
-    /// Takes no more requests, and is closed once its client can have read its replies.
+    /// S72. Takes no more requests, and is closed once all that it took has been answered.
     pub fn cut_short(&self) {
         if !self.is_ending() {
             self.input.borrow_mut().drop_all();
-            self.go_to(Life::Lingering);
+            self.go_to(Life::Ending);
             self.set_timer(Timer::Retirement, Duration::ZERO);
         }
     }
@@ -199,7 +235,8 @@ impl Connection {
     #[inline]
     pub(super) fn ends_withholding(&self) -> bool {
         let Life::Retiring(retirement) = self.life() else { return false };
-        let has_ended = retirement.withheld_since.is_some_and(|since| since.elapsed() >= WITHHOLDING);
+        let longest = WITHHOLDING + retirement.slack.given;
+        let has_ended = retirement.withheld_since.is_some_and(|since| since.elapsed() >= longest);
         if has_ended {
             self.go_to(Life::Retiring(Retirement { withheld_since: None, ..retirement }));
         }

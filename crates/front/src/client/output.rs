@@ -10,6 +10,7 @@ use tenure_host::{Stream, prefetch, prefetch_beyond};
 use tenure_orders::Strip;
 
 use super::arena::CHUNK_BYTES;
+use super::sharing::SharedReply;
 
 /// A connection's requests wait in its socket while this many are unanswered...
 const WINDOW_REQUESTS: usize = 1024;
@@ -41,6 +42,7 @@ enum Place {
 /// What is still to be sent of one reply.
 pub enum Encoded {
     Whole(Bytes),
+    Shared(Box<SharedReply>),
     Rolled(Strip),
     Parts(Box<[Bytes; 3]>),
 }
@@ -50,6 +52,7 @@ impl Encoded {
     pub fn len(&self) -> usize {
         match self {
             Encoded::Whole(reply) => reply.len(),
+            Encoded::Shared(reply) => reply.unsent().len(),
             Encoded::Rolled(reply) => reply.len(),
             Encoded::Parts(parts) => parts.iter().map(Bytes::len).sum(),
         }
@@ -58,6 +61,7 @@ impl Encoded {
     fn advance(&mut self, mut count: usize) {
         match self {
             Encoded::Whole(reply) => reply.advance(count),
+            Encoded::Shared(reply) => reply.advance(count),
             Encoded::Rolled(reply) => reply.advance(count),
             Encoded::Parts(parts) => parts.iter_mut().for_each(|part| {
                 let sent = count.min(part.len());
@@ -275,6 +279,9 @@ impl Output {
                         Place::Ready(Encoded::Whole(reply)) if ready.len() < PIECES_PER_WRITE => {
                             ready.push(fitting(reply));
                         }
+                        Place::Ready(Encoded::Shared(reply)) if ready.len() < PIECES_PER_WRITE => {
+                            ready.push(fitting(reply.unsent()));
+                        }
                         Place::Ready(Encoded::Rolled(reply)) if ready.len() < PIECES_PER_WRITE => {
                             ready.push(fitting(reply));
                         }
@@ -337,6 +344,11 @@ impl Output {
         {
             match reply {
                 Encoded::Whole(whole) if whole.len() > CHUNK_BYTES => {}
+                Encoded::Shared(shared) if shared.whole_bytes() > CHUNK_BYTES => {}
+                // A copy for each of its readers would take more than it pins.
+                Encoded::Shared(shared) if shared.whole_bytes() > CHUNK_BYTES / 4 && shared.is_repeated() => {
+                }
+                Encoded::Shared(shared) => *reply = Encoded::Whole(Bytes::copy_from_slice(shared.unsent())),
                 Encoded::Whole(whole) => *whole = Bytes::copy_from_slice(whole),
                 Encoded::Rolled(strip) => *reply = Encoded::Whole(Bytes::copy_from_slice(strip)),
                 Encoded::Parts(parts) => *reply = Encoded::Whole(parts.concat().into()),

@@ -17,7 +17,13 @@ pub enum Quirk {
     AsksWhereRedirected,
     /// If a close leaves part of a pipeline unanswered, it sends the whole again. `given_up::bursts`.
     ResendsWholePipelines,
-    /// Its time-out is for each reply. The same tests.
+    /// It does so too if a pipeline's first reply is `TRYAGAIN`, whatever the others are. `gateway::refusals`.
+    ResendsBehindRefusals,
+    /// It does so if any reply is. The same tests.
+    ResendsAroundRefusals,
+    /// Its plain client takes `LOADING` for a broken connection, and `TRYAGAIN` for a mistake. `software_that_cannot_be_changed`.
+    KnowsOnlyLoading,
+    /// Its time-out is for each reply. `given_up::bursts`.
     TimesEachReply,
     /// It scans the owner of the first slot that is left, and takes all that node's slots for done. So its maps give slot 0
     /// to the lister, and any node serves it that slot. `a_library_that_scans_by_slots`.
@@ -38,30 +44,38 @@ pub enum Quirk {
     PipelinesBySlot,
     /// The same, but it spreads a pipeline over the nodes. The same test.
     PipelinesByNode,
+    /// Its cluster client can select a database, and adds up what the nodes say of it. `a_library_that_adds_up`.
+    SelectsOnEachNode,
 }
 
 pub const IOREDIS: &str = "ioredis";
 pub const BLOCKING_REDIS_RS: &str = "redis-rs, blocking";
+pub const NAMELESS_GO_REDIS: &str = "nameless go-redis";
 
 /// A library has the first row that its name begins with.
-const LIBRARIES: [(&[&str], &[Quirk]); 8] = [
-    (&["redis-py", "valkey-py"], &[HasFewTries, ResendsWholePipelines, TimesEachReply]),
-    (&["go-redis"], &[HasFewTries, ResendsWholePipelines, ScansByPool, KeepsItsMap]),
+const LIBRARIES: [(&[&str], &[Quirk]); 9] = [
+    (&["redis-py", "valkey-py"], &[HasFewTries, ResendsWholePipelines, TimesEachReply, KnowsOnlyLoading]),
+    (&["go-redis"], &[HasFewTries, ResendsWholePipelines, ResendsBehindRefusals, ScansByPool, KeepsItsMap]),
+    (&[NAMELESS_GO_REDIS], &[ResendsBehindRefusals]),
     (&[IOREDIS, "iovalkey"], &[ScattersRedirects, ForgetsNodes, SendsScriptsOnce]),
-    (&["node-redis"], &[ScattersRedirects, ScansInOrder, FailsLeaversRequests, PipelinesBySlot]),
-    (&["glide"], &[ScattersRedirects, ScansFromFirstSlot]),
-    (&[BLOCKING_REDIS_RS], &[AsksWhereRedirected, PipelinesByNode]),
-    (&["redis-rs"], &[AsksWhereRedirected]),
-    (&["jedis", "lettuce"], &[]),
+    (
+        &["node-redis"],
+        &[ScattersRedirects, ScansInOrder, FailsLeaversRequests, PipelinesBySlot, SelectsOnEachNode],
+    ),
+    (&["glide"], &[ScattersRedirects, ScansFromFirstSlot, SelectsOnEachNode]),
+    (&[BLOCKING_REDIS_RS], &[AsksWhereRedirected, PipelinesByNode, ResendsAroundRefusals]),
+    (&["redis-rs"], &[AsksWhereRedirected, ResendsAroundRefusals]),
+    // These are here so as not to be taken for a renamed GLIDE or redis-rs.
+    (&["coredis", "jedis", "lettuce", "rueidis"], &[]),
 ];
-/// A program can give GLIDE any name.
-const OF_OTHER_NAMES: &[Quirk] = &[ScansFromFirstSlot];
+/// A program can give GLIDE or redis-rs any name.
+const OF_OTHER_NAMES: &[Quirk] = &[ScansFromFirstSlot, ResendsAroundRefusals];
 
 /// go-redis keeps a map this long, from 9.18 on.
 pub const LONGEST_MAP_LIFE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Default)]
-pub struct Quirks(u16);
+pub struct Quirks(u32);
 
 impl Quirks {
     pub fn of(library: &str) -> Quirks {
@@ -77,10 +91,6 @@ impl Quirks {
 
 fn row(library: &str) -> Option<&'static [Quirk]> {
     LIBRARIES.iter().find(|(names, _)| is_among(library, names)).map(|&(_, quirks)| quirks)
-}
-
-pub fn is_unknown(library: &str) -> bool {
-    !library.is_empty() && row(library).is_none()
 }
 
 pub fn is_among(library: &str, names: &[&str]) -> bool {

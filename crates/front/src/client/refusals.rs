@@ -6,10 +6,13 @@
 //!
 //! A gateway closes no connection. It serves the slot again once it has sent the refusal, and taken all that had come.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::output::Ticket;
+use crate::fate::Fate;
 
 /// Stands for a slot in the refusal of a command that covers them all.
 pub const EVERY_SLOT: u16 = u16::MAX;
@@ -34,11 +37,15 @@ pub struct Refusals {
     lifted: FxHashMap<u16, Ticket>,
     /// One bit for each of 128 equal runs of slots: whether any of those is in it.
     pub past_parts: u128,
+    /// Covers the tickets that are behind a write which got `TRYAGAIN`, in whichever slot.
+    behind_writes: Range<Ticket>,
+    /// The same, for the refusals that were lifted before those.
+    behind_former_writes: Range<Ticket>,
     /// The latest `TRYAGAIN`, which may name a cause.
     hint: Option<Bytes>,
     /// Writes of unknown outcome that may yet land. Their owners order later commands on their keys behind them, but no listing.
     pub open_writes: u32,
-    /// A `WATCH` that failed.
+    /// A `WATCH` that was redirected.
     failed_watch: Option<Ticket>,
 }
 
@@ -54,9 +61,15 @@ impl Refusals {
 
     /// Returns whether it comes before redirects of its slot that have been made already.
     pub fn note(&mut self, slot: u16, ticket: Ticket, reply: &Bytes, is_write: bool) -> bool {
+        if is_write && Fate::of(reply) == Fate::Refused {
+            if self.behind_writes.end <= ticket {
+                self.behind_former_writes = std::mem::replace(&mut self.behind_writes, ticket..ticket);
+            }
+            self.behind_writes = self.behind_writes.start.min(ticket)..Ticket::MAX;
+        }
         let new = || Recent { first: ticket, reply: Bytes::copy_from_slice(reply), has_write: false };
         let recent = self.recent.entry(slot).or_insert_with(new);
-        let precedes_redirects = ticket < recent.first && recent.reply.starts_with(b"-MOVED");
+        let precedes_redirects = ticket < recent.first && Fate::of(&recent.reply) == Fate::Redirected;
         if ticket < recent.first {
             *recent = Recent { has_write: recent.has_write, ..new() };
         }
@@ -102,9 +115,17 @@ impl Refusals {
         self.past.iter().any(conflicts)
     }
 
+    /// S36: whether a message would tell of a write that was refused.
+    pub fn bars_message(&self, ticket: Ticket) -> bool {
+        self.behind_writes.contains(&ticket) || self.behind_former_writes.contains(&ticket)
+    }
+
     /// Requests from this ticket on are served again, whatever refusals have been sent.
     pub fn lift(&mut self, first: Ticket) {
         self.lifted.extend(self.past.drain().map(|(slot, _)| (slot, first)));
+        if !self.recent.values().any(|recent| recent.has_write) {
+            self.behind_writes.end = self.behind_writes.end.min(first);
+        }
     }
 
     pub fn note_failed_watch(&mut self, ticket: Ticket) {
@@ -120,7 +141,7 @@ impl Refusals {
     /// The replies before `sent_until` have been sent. Redirects are kept only if the client `orders_redirects`.
     pub fn note_sent(&mut self, sent_until: Ticket, orders_redirects: impl Fn() -> bool) {
         for (slot, recent) in self.recent.extract_if(|_, recent| recent.first < sent_until) {
-            if !recent.reply.starts_with(b"-MOVED") {
+            if Fate::of(&recent.reply) != Fate::Redirected {
                 self.hint = Some(recent.reply);
             } else if !orders_redirects() {
                 continue;
@@ -139,6 +160,16 @@ mod tests {
     use super::*;
 
     const REPLY: Bytes = Bytes::from_static(b"-TRYAGAIN\r\n");
+
+    #[test]
+    fn a_message_between_a_lift_and_the_next_refusal_is_not_barred() {
+        let mut refusals = Refusals::default();
+        refusals.note(7, 10, &REPLY, true);
+        refusals.note_sent(15, || true);
+        refusals.lift(20);
+        refusals.note(7, 30, &REPLY, true);
+        assert_eq!([19, 25, 31].map(|ticket| refusals.bars_message(ticket)), [true, false, true]);
+    }
 
     #[test]
     fn a_refusal_covers_every_later_request_for_its_slot_and_no_other() {

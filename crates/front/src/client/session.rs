@@ -1,5 +1,6 @@
 //! What a client has told its connection: who it is, its protocol, and its open transaction.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -7,7 +8,7 @@ use tenure_commands::{Call, Database};
 use tenure_orders::Transaction;
 use tenure_resp::Protocol;
 use tenure_scripts::Precompiled;
-use tenure_users::{Rights, User};
+use tenure_users::{Denial, Rights, User};
 
 use super::greeting::Greeting;
 use super::quirks::Quirks;
@@ -32,6 +33,8 @@ pub enum Role {
 pub struct Session {
     pub role: Role,
     pub user: Option<Arc<User>>,
+    /// Of its last long check: where that request ends, by which rights, and what they deny. See `commands::checking`.
+    pub verdict: Option<(u64, Arc<Rights>, Option<Denial>)>,
     pub protocol: Protocol,
     pub database: Database,
     pub transaction: Pending,
@@ -52,11 +55,7 @@ impl Session {
     pub fn reset(&mut self) {
         let Session { library, library_version, quirks, greeting, .. } = std::mem::take(self);
         *self = Session { library, library_version, quirks, greeting, ..Session::default() };
-    }
-
-    /// Whether the client has declared, by its name, that it watches for every transaction.
-    pub fn always_watches(&self) -> bool {
-        self.name.starts_with("watch:")
+        self.set_name(String::new());
     }
 
     pub fn user_name(&self) -> &str {
@@ -106,8 +105,10 @@ impl Session {
 pub struct Pending {
     pub slot: Option<u16>,
     pub watched: Vec<(Bytes, u128)>,
-    /// A further `WATCH` failed, so not all that the client means to watch is watched.
+    /// A `WATCH` failed, so not all that the client means to watch is watched.
     pub is_watch_broken: bool,
+    /// The slots of `WATCH` commands that were refused. A transaction on another cannot be theirs.
+    pub unwatched_slots: BTreeSet<u16>,
     /// How many `WATCH` commands have succeeded.
     pub watches: usize,
     /// Present after `MULTI`.
@@ -133,6 +134,12 @@ impl Pending {
 
     pub fn watched_slot(&self) -> Option<u16> {
         self.slot.filter(|_| !self.watched.is_empty())
+    }
+
+    /// S71.
+    pub fn is_spoiled(&self) -> bool {
+        self.is_watch_broken
+            || self.unwatched_slots.iter().any(|&slot| self.slot.is_none_or(|own| own == slot))
     }
 
     pub fn abort(&mut self) {

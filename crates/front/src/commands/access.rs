@@ -1,11 +1,11 @@
 //! Who a connection is, and what that lets it do. `tenure_users` has the rule.
 
+use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_commands::{Call, ServerCommand};
 use tenure_host::{next_turn, now, sleep};
 use tenure_orders::news::{Kind, Topic};
 use tenure_resp::Request;
@@ -73,12 +73,7 @@ fn set_user(front: &Front, connection: &Connection, user: Option<Arc<User>>) {
 }
 
 /// An admin's password needs no name, so that a client or tool that cannot give one can be an admin too.
-pub(super) fn log_in(
-    front: &Front,
-    connection: &Connection,
-    name: &[u8],
-    password: &[u8],
-) -> Result<(), Bytes> {
+fn user_with(front: &Front, name: &[u8], password: &[u8]) -> Option<Arc<User>> {
     let config = &front.config;
     let accepts = |user: &Arc<User>| match name {
         _ if !user.is_on => false,
@@ -88,10 +83,19 @@ pub(super) fn log_in(
     };
     let is_admin = is_among(password, &config.admin_passwords)
         || !config.has_passwords() && !config.logs_in() && !config.acl.has_file() && name == b"admin";
-    let user = match name {
+    match name {
         b"default" | b"admin" if is_admin => Some(ADMIN.clone()),
         _ => user_named(front, name).filter(accepts),
-    };
+    }
+}
+
+pub(super) fn log_in(
+    front: &Front,
+    connection: &Connection,
+    name: &[u8],
+    password: &[u8],
+) -> Result<(), Bytes> {
+    let user = user_with(front, name, password);
     if user.is_none() {
         front.counters.failed_logins.add();
         login_delay(front, connection).note_failure(now());
@@ -121,19 +125,15 @@ fn login_delay<'a>(front: &'a Front, connection: &Connection) -> LoginDelay<'a> 
     front.config.login_delays.of(connection.address, front.config.login_salt)
 }
 
-/// The error, if the connection's user may not make the call.
-pub(super) fn refusal(front: &Front, connection: &Connection, call: &Call) -> Option<Bytes> {
-    let session = connection.session.borrow();
-    // Another node proves itself by the cluster's secret.
-    let user = session.user.as_ref().filter(|_| call.server_command() != Some(ServerCommand::Peer))?;
-    let denial = user.rights.check(call, session.database).err()?;
+/// It also logs the denial.
+pub(super) fn error_for(front: &Front, connection: &Connection, user: &Arc<User>, denial: Denial) -> Bytes {
     let advice = "; log in with a password from the node's --admin-password-file";
     let advice = if Arc::ptr_eq(user, &CLIENT) { advice } else { "" };
     let error = front.encode_error(format_args!("NOPERM {}{advice}", denial.tell(user.name())));
-    let context = if session.transaction.is_open() { "multi" } else { "toplevel" };
+    let context = if connection.session.borrow().transaction.is_open() { "multi" } else { "toplevel" };
     front.log_denial(connection, denial, context, user.name().as_bytes());
     front.counters.denied_commands.add();
-    Some(error)
+    error
 }
 
 pub(super) fn deny(front: &Front, connection: &Rc<Connection>, refusal: Bytes) {
@@ -145,6 +145,18 @@ pub(super) fn deny(front: &Front, connection: &Rc<Connection>, refusal: Bytes) {
 pub(super) fn may_be_gateway(connection: &Connection) -> bool {
     let session = connection.session.borrow();
     session.user.as_ref().is_some_and(|user| user.rights.suffice_for_gateway())
+}
+
+/// The same for a caller that has no connection. It has given a name and a password, or no `login`.
+pub async fn admits_gateway(front: &Front, address: IpAddr, login: Option<[&[u8]; 2]>) -> bool {
+    let mut user = open_user(front);
+    if let Some([name, password]) = login {
+        user = user_with(front, name, password);
+        if !front.config.login_delays.of(address, front.config.login_salt).check(|| user.is_some()).await {
+            front.counters.failed_logins.add();
+        }
+    }
+    user.is_some_and(|user| user.rights.suffice_for_gateway())
 }
 
 /// Gives connections their users' new rights. One ends if its user has gone or is off, or has lost one of its channels.

@@ -1,14 +1,16 @@
 //! `ACL`. Users come from a file, so it only reports.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tenure_commands::{Call, Categories, Rejection, find_by_full_name, quote};
 use tenure_resp::{Reply, Request, parse_integer};
-use tenure_users::{Entry, Selector, User};
+use tenure_users::{Check, Entry, Selector, User};
 
 use super::access::user_named;
+use super::checking;
 use super::common::{NOT_AN_INTEGER, OK, Replied, encode, subcommand, unknown_subcommand};
 use crate::client::Connection;
 use crate::state::Front;
@@ -33,9 +35,6 @@ pub fn answer(front: &Front, connection: &Connection, request: &Request) -> Byte
             Some(category) => list(category.commands().map(|command| command.name.into()).collect()),
             None => front.encode_error(format_args!("ERR Unknown category '{}'", quote(name))),
         },
-        (b"dryrun", [name, words @ ..]) if !words.is_empty() => {
-            dry_run(front, connection, name, words).unwrap_or_else(|error| error)
-        }
         (b"log", [reset]) if reset.eq_ignore_ascii_case(b"reset") => {
             front.config.acl.denials().entries.clear();
             OK
@@ -72,7 +71,8 @@ fn all_users(front: &Front) -> Vec<Arc<User>> {
 }
 
 /// In the database that the asking connection has selected.
-fn dry_run(front: &Front, connection: &Connection, name: &[u8], words: &[&[u8]]) -> Replied {
+pub async fn dry_run(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
+    let (name, words) = (call.request().argument(2), &Vec::from_iter(call.request().arguments_from(3)));
     let missing = |kind, name| front.encode_error(format_args!("ERR {kind} '{}' not found", quote(name)));
     let user = user_named(front, name).ok_or_else(|| missing("User", name))?;
     let call = Call::new(Request::from_arguments(words)).map_err(|rejection| match rejection {
@@ -80,8 +80,12 @@ fn dry_run(front: &Front, connection: &Connection, name: &[u8], words: &[&[u8]])
         _ => missing("Command", words[0]),
     })?;
     let database = connection.session.borrow().database;
-    let denial = user.rights.check(&call.in_database(database), database).err();
-    Ok(denial.map_or(OK, |denial| encode(front, connection, |reply| reply.bulk(denial.explain(user.name())))))
+    let call = call.in_database(database).map_err(|rejection| front.encode_error(rejection))?;
+    let check = Check::new(user.rights.clone(), vec![call], database);
+    let Some(verdict) = checking::finish(front, connection, check).await else { return Ok(Bytes::new()) };
+    Ok(verdict
+        .err()
+        .map_or(OK, |denial| encode(front, connection, |reply| reply.bulk(denial.explain(user.name())))))
 }
 
 fn write_list(items: &[impl AsRef<[u8]>], reply: &mut Reply<'_>) {

@@ -17,13 +17,20 @@ use crate::state::Front;
 /// Closing ten thousand sockets in one turn takes long enough for the front to lose its partitions.
 const CLOSES_PER_TURN: usize = 256;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Normal,
+    Subscriber,
+    /// No connection is a primary's or a replica's.
+    Replication,
+}
+
 /// The connections that meet every condition given.
 #[derive(Clone, Default)]
 struct Filter {
     ids: Option<FxHashSet<u64>>,
     skipped_id: Option<u64>,
-    /// Every connection's type is `normal`.
-    wants_other_type: bool,
+    kind: Option<Kind>,
     user: Option<String>,
     address: Option<String>,
     local_address: Option<String>,
@@ -51,9 +58,10 @@ impl Filter {
                         ids.insert(positive("client-id", id)?);
                     }
                 }
-                (b"type", b"normal") => self.wants_other_type = false,
-                (b"type", b"master" | b"primary" | b"replica" | b"slave" | b"pubsub") => {
-                    self.wants_other_type = true;
+                (b"type", b"normal") => self.kind = Some(Kind::Normal),
+                (b"type", b"pubsub") => self.kind = Some(Kind::Subscriber),
+                (b"type", b"master" | b"primary" | b"replica" | b"slave") => {
+                    self.kind = Some(Kind::Replication)
                 }
                 (b"type", _) => return Err(front.encode_error("ERR Unknown client type")),
                 (b"user", _) if *value == b"admin" || user_named(front, value).is_some() => {
@@ -86,7 +94,10 @@ impl Filter {
         let is = |wanted: &Option<String>, actual: &dyn ToString| {
             wanted.as_ref().is_none_or(|wanted| *wanted == actual.to_string())
         };
-        !self.wants_other_type
+        let kind = if session.subscribed_bytes > 0 { Kind::Subscriber } else { Kind::Normal };
+        // One that is ending is gone, unless it is kept by a client that does not read.
+        (!connection.is_ending() || is_stuck(connection))
+            && self.kind.is_none_or(|wanted| wanted == kind)
             && self.ids.as_ref().is_none_or(|ids| ids.contains(&connection.id))
             && self.skipped_id != Some(connection.id)
             && is(&self.user, &session.user_name())
@@ -98,6 +109,10 @@ impl Filter {
             && now - connection.opened >= self.least_age
             && connection.idleness(now) >= self.least_idleness
     }
+}
+
+fn is_stuck(connection: &Connection) -> bool {
+    !connection.is_writable()
 }
 
 /// Longer than any label, so that it matches none.
@@ -122,7 +137,7 @@ pub async fn kill(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
     let chosen = filter.select(front);
     for some in chosen.chunks(CLOSES_PER_TURN) {
         for each in some {
-            if each.id == caller { front.clients.end(each) } else { drop(front.clients.close(each)) }
+            if is_stuck(each) { drop(front.clients.close(each)) } else { front.clients.end(each) }
         }
         next_turn().await;
     }

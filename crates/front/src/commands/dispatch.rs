@@ -1,6 +1,7 @@
 //! Which command a request is, whether it may run, and who runs it.
 
 use std::rc::Rc;
+use std::task::Poll;
 
 use tenure_commands::{Call, Message, Rejection, ServerCommand, answer_wait, describe_commands};
 use tenure_host::{now, sleep, spawn};
@@ -8,8 +9,8 @@ use tenure_resp::{ParseError, Request};
 
 use super::common::{OK, Replied, encode, is, reject};
 use super::{
-    access, acl, blocking, clients, cluster, cluster_scan, databases, functions, keyed, keyspace, latency,
-    listing, pages, pipelines, scripts, server, session, spanning, subscribing, transaction, watch,
+    access, acl, blocking, checking, clients, cluster, cluster_scan, databases, functions, keyed, keyspace,
+    latency, listing, pages, pipelines, scripts, server, session, spanning, subscribing, transaction, watch,
 };
 use crate::client::{Connection, Role};
 use crate::latency::Timing;
@@ -19,6 +20,8 @@ use tenure_orders::OPERATION_BYTES;
 
 #[cold]
 pub fn reject_malformed(front: &Front, connection: &Rc<Connection>, error: ParseError) {
+    // It is dropped unread, so it may have been a `WATCH`.
+    watch::spoil(connection);
     reject(front, connection, error);
     if error.is_fatal() {
         front.clients.end(connection);
@@ -41,6 +44,10 @@ pub fn dispatch(front: &Rc<Front>, connection: &Rc<Connection>, request: Request
     match Call::new(request) {
         Ok(call) => run(front, connection, call),
         Err(Rejection::WrongArity("exec")) => transaction::refuse_exec(front, connection),
+        Err(rejection @ Rejection::WrongArity("watch")) => {
+            watch::spoil(connection);
+            reject(front, connection, rejection)
+        }
         Err(rejection) => reject(front, connection, rejection),
     }
 }
@@ -50,7 +57,7 @@ fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
     connection.latest.set(Timing::begin(call.command()));
     let is_plain =
         connection.session.borrow().is_plain() && call.server_command().is_none() && !call.command().blocks;
-    if is_plain && !spanning::applies(connection, &call) {
+    if is_plain && call.has_ordinary_keys() && !spanning::applies(connection, &call) {
         keyed::run(front, connection, call);
     } else {
         run_any(front, connection, call);
@@ -69,13 +76,28 @@ fn run_any(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
             session.database,
         )
     };
-    let (command, call) = (call.server_command(), call.in_database(database));
+    let command = call.server_command();
+    command.inspect(|&command| connection.note_greeting(command, call.request()));
     if !logged_in && !matches!(command, Some(Auth | Hello | Peer | Quit | Reset)) {
         return reject(front, connection, "NOAUTH Authentication required.");
     }
-    if let Some(refusal) = access::refusal(front, connection, &call) {
-        return access::deny(front, connection, refusal);
-    }
+    let call = call.in_database(database).map_err(|rejection| front.encode_error(rejection));
+    let refusal = match &call {
+        Ok(call) => match checking::refusal(front, connection, std::slice::from_ref(call)) {
+            Poll::Ready(refusal) => refusal,
+            Poll::Pending => return checking::park(front, connection, call.clone(), vec![call.clone()]),
+        },
+        Err(_) => None,
+    };
+    let call = match refusal.map_or(call, Err) {
+        Ok(call) => call,
+        Err(refusal) => {
+            if command == Some(ServerCommand::Watch) {
+                watch::spoil(connection);
+            }
+            return access::deny(front, connection, refusal);
+        }
+    };
     if only_listens && !matches!(command, Some(Subscribe | Unsubscribe | Ping | Quit | Reset)) {
         let (name, allowed) =
             (call.command().name, "(P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET");
@@ -105,7 +127,6 @@ fn run_any(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
 fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: ServerCommand, call: Call) {
     use ServerCommand::*;
     let request = call.request();
-    connection.note_greeting(command, request);
     if command == Ping {
         pipelines::note_ping(front, connection);
     }
@@ -117,12 +138,15 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
                 reply.bulk(request.arguments_from(1).next().unwrap_or_default());
             })
         }
+        Select if databases::is_unnoted(front, request) => {
+            return defer(front, connection, call, databases::select_and_note);
+        }
         Select => databases::select(front, connection, request),
         Publish => return news::publish(front, connection, Message::of(request)),
         Subscribe => return subscribing::subscribe(front, connection, &call),
         Unsubscribe => return subscribing::unsubscribe(front, connection, &call),
         PubSub => return defer(front, connection, call, subscribing::report),
-        Function => return defer(front, connection, call, functions::manage),
+        Function => return defer_on_catalog(front, connection, call, functions::manage),
         Asking | Echo | Ping | ReadMode => {
             encode(front, connection, |reply| server::answer_stateless(connection, command, request, reply))
         }
@@ -140,10 +164,13 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
             }
             greet(front, connection, request)
         }
-        Reset => {
-            subscribing::remove_all(front, connection);
-            session::reset(front, connection)
+        Reset if connection.session.borrow().subscribed_bytes > 0 => {
+            return defer(front, connection, call, async |front, connection, _| {
+                subscribing::remove_all(front, connection).await;
+                Ok(session::reset(front, connection))
+            });
         }
+        Reset => session::reset(front, connection),
         Quit => {
             front.clients.end(connection);
             OK
@@ -151,10 +178,13 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
         Client if is(request, 1, "list") => return defer(front, connection, call, clients::list),
         Client if is(request, 1, "kill") => return defer(front, connection, call, clients::kill),
         Client => session::client(front, connection, request),
+        Acl if is(request, 1, "dryrun") && request.argument_count() > 3 => {
+            return defer(front, connection, call, acl::dry_run);
+        }
         Acl => acl::answer(front, connection, request),
         Cluster => cluster::answer(front, connection, request),
         Command => encode(front, connection, |reply| describe_commands(request, reply)),
-        Config => return defer(front, connection, call, server::config),
+        Config => return defer_on_catalog(front, connection, call, server::config),
         Info => return defer(front, connection, call, server::info),
         Latency => latency::answer(front, connection, request),
         SlowLog => server::slow_log(front, connection, request),
@@ -212,7 +242,22 @@ fn defer_listing(
     list: impl AsyncFnOnce(&Rc<Front>, &Connection, &Call) -> Replied + 'static,
 ) {
     defer(front, connection, call, async move |front, connection, call| {
-        keyed::in_order(connection, false, |_| true, list(front, connection, call)).await
+        keyed::in_order(front, connection, false, |_| true, list(front, connection, call)).await
+    });
+}
+
+/// As [`defer`], for a command that may change the catalog, on which a request of any slot may depend.
+fn defer_on_catalog(
+    front: &Rc<Front>,
+    connection: &Rc<Connection>,
+    call: Call,
+    command: impl AsyncFnOnce(&Rc<Front>, &Rc<Connection>, &Call) -> Replied + 'static,
+) {
+    let is_change = ["load", "delete", "flush", "set"].iter().any(|word| is(call.request(), 1, word));
+    let client = connection.clone();
+    defer(front, connection, call, async move |front, _, call| {
+        let reply = command(front, &client, call);
+        if is_change { keyed::in_order(front, &client, true, |_| true, reply).await } else { reply.await }
     });
 }
 
@@ -235,7 +280,9 @@ fn defer(
     connection.raise_barrier();
     let (front, connection) = (front.clone(), connection.clone());
     spawn(async move {
-        let (Ok(reply) | Err(reply)) = command(&front, &connection, &call).await;
+        let outcome = command(&front, &connection, &call).await;
+        let reply =
+            outcome.unwrap_or_else(|error| replies::bar(&front, &connection, None, ticket, false, error));
         note_latency(&front, &connection, &call, &reply);
         drop(charge);
         replies::answer(&front, &connection, ticket, reply);

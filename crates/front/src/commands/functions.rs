@@ -17,13 +17,9 @@ use crate::routing::{ask_as, catalog};
 use crate::state::Front;
 use crate::state::catalog::Catalog;
 
-/// The catalog, for a request that has just been read or unparked. Unless a read of it has begun since the request arrived,
-/// the request is parked for one. That serves the rest of its pipeline too.
-pub fn catalog_for(
-    front: &Rc<Front>,
-    connection: &Rc<Connection>,
-    call: &Call,
-) -> Option<Result<Rc<Catalog>, Bytes>> {
+/// Whether the front's catalog will do for a request that has just been read or unparked. Unless a read of it has begun
+/// since the request arrived, the request is parked for one. That serves the rest of its pipeline too.
+pub fn catalog_for(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) -> Option<Result<(), Bytes>> {
     let (received, untaken) = {
         let input = connection.input.borrow();
         (input.received_bytes(), input.bytes() as u64)
@@ -31,7 +27,7 @@ pub fn catalog_for(
     if let Some((covered, outcome)) = &*connection.catalog_read.borrow()
         && received - untaken <= *covered
     {
-        return Some(outcome.clone().map(|()| front.catalog.latest.borrow().clone()));
+        return Some(outcome.clone());
     }
     // A place that gets no bytes keeps the connection waiting.
     let ticket = connection.reserve(0, false);
@@ -53,20 +49,19 @@ pub fn call(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
     let Ok(slot) = scripts::slot_of(&call) else {
         return replies::answer_now(front, connection, cross_slot(front, connection));
     };
-    match catalog_for(front, connection, &call) {
-        Some(Ok(catalog)) => {
-            let eval = catalog.functions.prepare(call).under(connection.session.borrow().restrictions());
-            let slot = slot.unwrap_or_else(|| scripts::any_slot(front));
-            keyed::admit(front, connection, slot, eval.bytes(), Work::Eval(Box::new(eval)));
-        }
-        Some(Err(error)) => replies::answer_now(front, connection, error),
-        None => {}
+    let Some(read) = catalog_for(front, connection, &call) else { return };
+    let eval = front.catalog.latest.borrow().functions.prepare(call);
+    let eval = Box::new(eval.under(connection.session.borrow().restrictions()));
+    let slot = slot.unwrap_or_else(|| scripts::any_slot(front));
+    match read {
+        Ok(()) => keyed::admit(front, connection, slot, eval.bytes(), Work::Eval(eval)),
+        Err(error) => keyed::turn_down(front, connection, slot, &Work::Eval(eval), error),
     }
 }
 
 /// A cluster client sends a change to every node, and expects each to succeed. So on the cluster port, one that has
 /// already been made is no error.
-pub async fn manage(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
+pub async fn manage(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) -> Replied {
     let ((name, arguments), may_repeat) = (subcommand(call.request()), connection.port == Port::Cluster);
     let (is, refuse) = (
         |word: &[u8], option: &str| word.eq_ignore_ascii_case(option.as_bytes()),
@@ -93,7 +88,9 @@ pub async fn manage(front: &Rc<Front>, connection: &Connection, call: &Call) -> 
                 true if may_repeat || !options.is_empty() => Ok(Vec::new()),
                 _ => catalog.functions.adding(&name, text, &listing, !options.is_empty()).map_err(refuse),
             };
-            catalog::change(front, add).await.map(|()| encode(front, connection, |reply| reply.bulk(name)))
+            catalog::change(front, Some(connection), add)
+                .await
+                .map(|()| encode(front, connection, |reply| reply.bulk(name)))
         }
         (b"delete", [name]) => {
             let remove = |catalog: &Catalog| {
@@ -102,10 +99,12 @@ pub async fn manage(front: &Rc<Front>, connection: &Connection, call: &Call) -> 
                     .filter(|changes| may_repeat || !changes.is_empty())
                     .ok_or_else(|| refuse("ERR Library not found".into()))
             };
-            catalog::change(front, remove).await.map(|()| OK)
+            catalog::change(front, Some(connection), remove).await.map(|()| OK)
         }
         (b"flush", modes @ ([] | [_])) if modes.iter().all(|mode| is(mode, "sync") || is(mode, "async")) => {
-            catalog::change(front, |catalog| Ok(catalog.functions.removing(|_| true))).await.map(|()| OK)
+            catalog::change(front, Some(connection), |catalog| Ok(catalog.functions.removing(|_| true)))
+                .await
+                .map(|()| OK)
         }
         (b"list", options) => {
             let (mut options, mut pattern, mut with_code) = (options.iter(), &b"*"[..], false);

@@ -10,6 +10,7 @@ use super::common::{Replied, cross_slot};
 use super::pipelines;
 use crate::channel::can_share;
 use crate::client::{BEHIND_A_REFUSAL, Connection, EVERY_SLOT, Port, Quirk, Ticket};
+use crate::fate::Fate;
 use crate::heat::Use;
 use crate::operation::{Operation, Origin};
 use crate::replies::refuse;
@@ -30,6 +31,17 @@ pub fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
 /// Redirects the client, or takes the work on. Work that is taken on follows its partition wherever that goes.
 pub fn admit(front: &Rc<Front>, connection: &Rc<Connection>, slot: u16, request_bytes: usize, work: Work) {
     take_on(front, connection, slot, request_bytes, work);
+}
+
+/// In place of [`admit`], for work that `error` has stopped before it could be taken on.
+#[cold]
+pub fn turn_down(front: &Front, connection: &Rc<Connection>, slot: u16, work: &Work, error: Bytes) {
+    let ticket = connection.reserve(0, false);
+    let reply = match refusal(front, connection, slot, ticket, work) {
+        None if !is_refusal(&error) => error,
+        other => refuse(front, connection, slot, ticket, work, other.unwrap_or(error)),
+    };
+    replies::answer(front, connection, ticket, reply);
 }
 
 #[inline(always)]
@@ -83,6 +95,9 @@ pub fn refusal(
 ) -> Option<Bytes> {
     let redirection = redirection(front, connection, slot, work);
     let is_write = work.access() != Access::Read;
+    if work.may_have_effect() {
+        connection.burst.note_write(ticket);
+    }
     if is_write {
         front.last_writes.vet(connection, slot);
     }
@@ -106,7 +121,7 @@ fn refusal_in_order(
     let refusals = connection.refusals.borrow();
     match refusals.inherited_by(slot, ticket) {
         // Clients follow `MOVED` at once, and so would overtake a request that waits to be tried again.
-        Some(earlier) if !refusals.is_past(slot) && !earlier.starts_with(b"-MOVED") => Some(earlier),
+        Some(earlier) if !refusals.is_past(slot) && Fate::of(&earlier) != Fate::Redirected => Some(earlier),
         _ if redirection.is_some() => redirection,
         // It sends again what is unanswered.
         Some(_) if refusals.has_only_redirected(slot) && connection.has(Quirk::AsksWhereRedirected) => {
@@ -114,7 +129,7 @@ fn refusal_in_order(
             Some(Bytes::new())
         }
         Some(_) if refusals.has_only_redirected(slot) => {
-            connection.retire();
+            connection.retire_gently();
             detour(front, slot).or(Some(BEHIND_A_REFUSAL))
         }
         Some(earlier) => {
@@ -147,12 +162,16 @@ fn detour(front: &Front, slot: u16) -> Option<Bytes> {
 /// request, nor is overtaken if it is refused itself. It does pass a redirected one: cluster clients send it to each node
 /// apart from what they route, so its order with a request that goes elsewhere is not in this node's hands.
 pub async fn in_order(
+    front: &Front,
     connection: &Connection,
     is_write: bool,
     covers: impl Fn(u16) -> bool,
     command: impl Future<Output = Replied>,
 ) -> Replied {
     let ticket = connection.last_ticket();
+    if is_write {
+        connection.burst.note_write(ticket);
+    }
     // It drops a node whose connection has closed, and fails what is unanswered if that was its last.
     let forgets_node = connection.port == Port::Cluster && connection.has(Quirk::ForgetsNodes);
     let is_barred = {
@@ -170,16 +189,15 @@ pub async fn in_order(
     } else {
         command.await
     };
-    outcome.inspect_err(|error| {
-        if is_refusal(error) {
-            connection.note_refusal(EVERY_SLOT, ticket, error, is_write);
-        }
+    outcome.map_err(|error| match is_refusal(&error) {
+        true => replies::bar(front, connection, Some(EVERY_SLOT), ticket, is_write, error),
+        false => error,
     })
 }
 
 /// Whether clients answer this error by sending the request again.
 pub fn is_refusal(error: &[u8]) -> bool {
-    error.starts_with(b"-MOVED") || error.starts_with(b"-TRYAGAIN")
+    Fate::of(error).is_sent_again()
 }
 
 /// The refusal, usually `MOVED`, if this client should take the slot's requests elsewhere.

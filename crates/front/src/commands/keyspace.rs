@@ -4,8 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use futures_util::future::try_join;
-use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, stream};
 use tenure_commands::{Call, Database};
 use tenure_host::now;
 use tenure_orders::PartitionId;
@@ -16,12 +15,15 @@ use super::keyed::in_order;
 use super::pages::{Position, Query, View, first_slot, read_page};
 use super::{databases, pages, spanning};
 use crate::client::{Connection, EVERY_SLOT, Port, Quirk};
-use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask};
+use crate::fate::{Fate, cause_of, gravest};
+use crate::routing::HALF_CLOSE;
 use crate::state::Front;
-use tenure_orders::{Listing, Work};
 
 const KEYS_PER_DELETE: u32 = 128;
-const PARTITIONS_AT_ONCE: usize = 32;
+pub const PARTITIONS_AT_ONCE: usize = 32;
+const LISTED_ELSEWHERE: Bytes = Bytes::from_static(
+    b"-ERR to count or list a numbered database with this library, use a gateway or the any-key port\r\n",
+);
 const GIVEN_UP: Bytes = Bytes::from_static(b"-ERR its client may have given up on it\r\n");
 
 /// `partition: 14 | hash: 32`, which a JavaScript number holds.
@@ -44,20 +46,17 @@ fn is_mapped_here(front: &Front, partition: PartitionId) -> bool {
 pub async fn count(front: &Rc<Front>, connection: &Connection, _: &Call) -> Replied {
     let database = connection.session.borrow().database;
     if let Some(partition) = databases::partition_of(front, database) {
-        let count = databases::count_in(front, partition, database);
+        let count =
+            another_lists(front, connection).and_then(|_| databases::count_in(front, partition, database));
         let reply = count.map_ok(|count| encode(front, connection, |reply| reply.integer(count)));
-        return in_order(connection, false, |_| true, reply).await;
+        return in_order(front, connection, false, |_| true, reply).await;
     }
     let is_counted =
         |&partition: &PartitionId| connection.port != Port::Cluster || is_mapped_here(front, partition);
-    let counts = stream::iter(Vec::from_iter(pages::partitions_from(front, 0).filter(is_counted)))
-        .map(|partition| ask(front, first_slot(front, partition), Work::Listing(Listing::Count)))
-        .buffer_unordered(PARTITIONS_AT_ONCE);
-    let add = async |total, count: tenure_resp::Value| Ok(total + count.as_integer().ok_or(MALFORMED_REPLY)?);
-    let total = try_join(counts.try_fold(0, add), databases::count_others(front, is_counted));
-    let total = total.map_ok(|(all, others): (i64, _)| (all - others).max(0));
+    let partitions = Vec::from_iter(pages::partitions_from(front, 0).filter(is_counted));
+    let total = databases::count_main(front, &partitions);
     let reply = total.map_ok(|total| encode(front, connection, |reply| reply.integer(total)));
-    in_order(connection, false, |slot| is_counted(&front.layout.partition_of(slot)), reply).await
+    in_order(front, connection, false, |slot| is_counted(&front.layout.partition_of(slot)), reply).await
 }
 
 /// `FLUSHALL`: ordinary deletes, so it is durable but not atomic. Every node deletes every key, so it does not matter
@@ -71,21 +70,20 @@ pub async fn flush(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) 
     let only = (call.command().name == "flushdb").then(|| connection.session.borrow().database);
     let flush = flush_all(front, connection, only)
         .map_err(|error| front.encode_error(stopped_part_way("flush", &error)));
-    in_order(connection, true, |_| true, flush).await
+    in_order(front, connection, true, |_| true, flush).await
 }
 
 /// S3: it must not say, by `TRYAGAIN` or in words, that nothing was changed. That holds only for its last step.
 pub fn stopped_part_way(what: &str, error: &[u8]) -> String {
-    let error = String::from_utf8_lossy(error);
-    let (code, cause) = error.trim_end().split_once(' ').unwrap_or_default();
-    let code = if code == "-UNKNOWN" { "UNKNOWN" } else { "ERR" };
-    let cause = cause.replace("; nothing was changed", "").replace("nothing was changed: ", "");
+    let code = if Fate::of(error) >= Fate::Unknown { "UNKNOWN" } else { "ERR" };
+    let cause = cause_of(error).replace("; nothing was changed", "").replace("nothing was changed: ", "");
     format!("{code} the {what} stopped part-way; for one partition, {cause}")
 }
 
 /// Returns only when every delete that it began has its answer, or one could land after the client's next write.
 async fn flush_all(front: &Rc<Front>, connection: &Rc<Connection>, only: Option<Database>) -> Replied {
-    let is_flushed = |database| only.map_or(database != Database::SYSTEM, |only| database == only);
+    let is_flushed =
+        |key: &Bytes| Database::in_charge_of(key).is_some_and(|it| only.is_none_or(|only| it == only));
     let (failures, began) = (RefCell::new(Vec::new()), now());
     let is_given_up =
         || connection.has_given_up() || connection.has_hung_up() && began.elapsed() >= HALF_CLOSE;
@@ -95,10 +93,11 @@ async fn flush_all(front: &Rc<Front>, connection: &Rc<Connection>, only: Option<
         while let Some(hash) = next_hash {
             may_go_on()?;
             let mut page = read_page(front, Position { partition, hash }, KEYS_PER_DELETE, None).await?;
-            page.keys.retain(|key| is_flushed(Database::of(key).0));
+            page.keys.retain(is_flushed);
             if !page.keys.is_empty() {
                 page.keys.iter().for_each(|key| front.last_writes.vet(connection, key_slot(key)));
                 may_go_on()?;
+                page.keys.push(Database::flush_key(key_slot(&page.keys[0])));
                 page.keys.insert(0, Bytes::from_static(b"DEL"));
                 spanning::run_part(front, connection, first_slot(front, partition), &page.keys).await?;
             }
@@ -115,7 +114,7 @@ async fn flush_all(front: &Rc<Front>, connection: &Rc<Connection>, only: Option<
         }
     };
     stream::iter(own.into_iter().chain(others)).for_each_concurrent(PARTITIONS_AT_ONCE, attempt).await;
-    failures.take().into_iter().min_by_key(|error| !error.starts_with(b"-UNKNOWN")).map_or(Ok(OK), Err)
+    gravest(failures.take()).map_or(Ok(OK), Err)
 }
 
 /// `SCAN`. A node lists all keys or none. The cursor stays good through writes and moves, and on any node.
@@ -124,7 +123,7 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
     let from = parse_cursor(request.argument(1)).ok_or_else(|| front.encode_error("ERR invalid cursor"))?;
     let query = Query::parse(front, request, |_, _| Err(SYNTAX_ERROR))?;
     let has_begun = from.partition != 0 || from.hash != 0;
-    if !has_begun && another_lists(front, connection).await {
+    if !has_begun && another_lists(front, connection).await? {
         return Ok(pages::reply(front, connection, None, &[]));
     }
     let database = connection.session.borrow().database;
@@ -138,9 +137,18 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
 }
 
 /// Every map names a lister. But a client that forgets nodes may keep any one.
-pub async fn another_lists(front: &Front, connection: &Connection) -> bool {
-    let follows_map = connection.port == Port::Cluster && !connection.session.borrow().has_selected();
-    follows_map && !connection.has(Quirk::ForgetsNodes) && !front.backend.lists_keys().await
+pub async fn another_lists(front: &Front, connection: &Connection) -> Result<bool, Bytes> {
+    let has_selected = connection.session.borrow().has_selected();
+    let asks_each = if has_selected {
+        connection.has(Quirk::SelectsOnEachNode)
+    } else {
+        !connection.has(Quirk::ForgetsNodes)
+    };
+    match connection.port == Port::Cluster && asks_each && !front.backend.lists_keys().await {
+        // Its cluster client needs no keys from this node and its plain client needs all, and they look alike.
+        true if has_selected => Err(LISTED_ELSEWHERE),
+        is_elsewhere => Ok(is_elsewhere),
+    }
 }
 
 #[cfg(test)]

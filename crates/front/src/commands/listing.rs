@@ -25,7 +25,7 @@ const CANDIDATES: u32 = 16;
 /// `KEYS`: a whole `SCAN`, so a node lists all keys or none.
 pub async fn keys(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
     let pattern = Pattern::new(call.request().argument(1)).map_err(|error| front.encode_error(error))?;
-    if another_lists(front, connection).await {
+    if another_lists(front, connection).await? {
         return Ok(encode(front, connection, |reply| reply.array(0)));
     }
     let pages_of = |partition| {
@@ -40,7 +40,7 @@ pub async fn keys(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
         stream::iter(partitions_of(front, view.database, 0)).flat_map_unordered(PARTITIONS_AT_ONCE, pages_of);
     let (began, mut keys, mut bytes) = (now(), Vec::new(), 0);
     while let Some(page) = pages.try_next().await? {
-        for key in page.iter().filter_map(|key| view.name_of(key)).filter(|key| pattern.matches(key)) {
+        for key in view.names_of(front, &page).await.into_iter().filter(|key| pattern.matches(key)) {
             bytes += size_of::<Box<[u8]>>() + key.len();
             // A copy, or it would keep its whole page.
             keys.push(Box::<[u8]>::from(&key[..]));
@@ -87,7 +87,7 @@ async fn some_keys(front: &Rc<Front>, view: &View, partition: PartitionId) -> Re
         let (mut next_hash, mut count) = (Some(start), CANDIDATES);
         while let Some(hash) = next_hash {
             let page = read_page(front, Position { partition, hash }, count, None).await?;
-            let keys = Vec::from_iter(page.keys.iter().filter_map(|key| view.name_of(key)));
+            let keys = view.names_of(front, &page.keys).await;
             if !keys.is_empty() {
                 return Ok(keys);
             }

@@ -3,6 +3,7 @@
 mod access;
 mod acl;
 mod blocking;
+mod checking;
 mod clients;
 mod cluster;
 mod cluster_scan;
@@ -14,6 +15,7 @@ mod keyed;
 mod keyspace;
 mod latency;
 mod listing;
+mod map_forms;
 mod pages;
 mod pipelines;
 mod scripts;
@@ -25,6 +27,6 @@ mod totals;
 mod transaction;
 mod watch;
 
-pub use access::{follow_users, log_out};
+pub use access::{admits_gateway, follow_users, log_out};
 pub use cluster::{announcement, is_in_map};
 pub use dispatch::{dispatch, reject_malformed, run_parked};

@@ -58,8 +58,19 @@ impl View {
         View { database: session.database, restrictions: session.restrictions() }
     }
 
-    /// Its name for the client, if the stored key is shown.
-    pub fn name_of(&self, stored: &Bytes) -> Option<Bytes> {
+    /// The client's names for those of the stored keys that are shown. S91: each may meet many rules.
+    pub async fn names_of(&self, front: &Front, stored: &[Bytes]) -> Vec<Bytes> {
+        let mut names = Vec::new();
+        for key in stored {
+            if self.restrictions.is_some() && front.matching.is_over() {
+                front.matching.next().await;
+            }
+            names.extend(self.name_of(key));
+        }
+        names
+    }
+
+    fn name_of(&self, stored: &Bytes) -> Option<Bytes> {
         let (database, name) = Database::of(stored);
         let is_allowed = || self.restrictions.as_ref().is_none_or(|rights| rights.show_key(database, name));
         (database == self.database && is_allowed()).then(|| stored.slice_ref(name))
@@ -135,7 +146,7 @@ impl<'a> Query<'a> {
             }
             let page = read_page(front, start, self.count - keys.len() as u32, self.kind).await?;
             bytes += page.keys.iter().map(Bytes::len).sum::<usize>();
-            keys.extend(page.keys.iter().filter_map(|key| view.name_of(key)));
+            keys.extend(view.names_of(front, &page.keys).await);
             if let Some(hash) = page.next_hash {
                 next = Some(Position { partition, hash });
                 break;

@@ -3,15 +3,15 @@
 use std::rc::Rc;
 
 use tenure_commands::Call;
-use tenure_resp::SLOT_COUNT;
 use tenure_scripts::{Library, Precompiled};
 
 use super::common::cross_slot;
 use super::keyed;
 use crate::client::{Connection, Quirk};
-use crate::replies;
 use crate::state::Front;
-use tenure_orders::Work;
+use crate::{replies, routing};
+use tenure_host::hooks;
+use tenure_orders::{PartitionId, Work};
 
 pub fn eval(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
     let slot = match slot_of(&call) {
@@ -21,7 +21,7 @@ pub fn eval(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
     let prepare =
         if connection.has(Quirk::SendsScriptsOnce) { Library::prepare_sent_once } else { Library::prepare };
     let eval = prepare(&front.config.scripts, call, &Precompiled::default())
-        .under(connection.session.borrow().restrictions());
+        .under(connection.session.borrow().restrictions().filter(|_| !hooks::sabotaged("S47.script")));
     note_compiling();
     keyed::admit(front, connection, slot, eval.bytes(), Work::Eval(Box::new(eval)));
 }
@@ -35,8 +35,18 @@ pub fn slot_of(call: &Call) -> Result<Option<u16>, tenure_commands::Rejection> {
     (call.key_count() > 0).then(|| call.slot()).transpose()
 }
 
-/// Where to run scripts that have no keys, since only a store enforces the budget. This front's own if it has one.
+/// Where to run scripts that have no keys, since only a store enforces the budget.
 pub fn any_slot(front: &Front) -> u16 {
-    let mut slots = (0..SLOT_COUNT).step_by(front.layout.slots_of(0).len());
-    slots.find(|&slot| front.placement.is_served_here(front.layout.partition_of(slot))).unwrap_or(0)
+    slot_for_keyless(front, None)
+}
+
+/// S115: this front's own if it has one, or else one that the work `needs` anyway, or else one that is not known to be in trouble.
+pub fn slot_for_keyless(front: &Front, needs: Option<u16>) -> u16 {
+    let first = |suits: &dyn Fn(PartitionId) -> bool| {
+        (0..front.layout.partitions).find(|&it| suits(it)).map(|it| front.layout.slots_of(it).start)
+    };
+    let is_sound = |partition| {
+        routing::is_expected_soon(front, partition) && !front.lanes.with(partition, |lane| lane.stalled)
+    };
+    first(&|it| front.placement.is_served_here(it)).or(needs).or_else(|| first(&is_sound)).unwrap_or(0)
 }

@@ -9,8 +9,8 @@ use tenure_commands::{Call, Database, Events, Pattern, Rejection, ServerCommand}
 use tenure_orders::{Step, Transaction, Work};
 use tenure_resp::{Limits, Reply, Request, parse_integer};
 
-use super::cluster::host_and_port;
 use super::common::{OK, Replied, encode, is, subcommand, unknown_subcommand};
+use super::map_forms::host_and_port;
 use super::totals;
 use crate::client::{Connection, Port};
 use crate::heat::Hottest;
@@ -54,7 +54,7 @@ pub async fn time(front: &Rc<Front>, connection: &Connection, _: &Call) -> Repli
             time.iter().for_each(|part| reply.bulk_or_null(part.as_bytes().map(|part| &part[..])));
         }));
     }
-    let time = front.backend.confirmed_time_ms(TIME_PATIENCE).await;
+    let time = front.backend.confirmed_time_us(TIME_PATIENCE).await;
     let time = time.map_err(|error| front.encode_error(format_args!("TRYAGAIN {error}")))?;
     Ok(encode(front, connection, |reply| tenure_commands::answer_time(time, reply)))
 }
@@ -62,7 +62,7 @@ pub async fn time(front: &Rc<Front>, connection: &Connection, _: &Call) -> Repli
 const MOST_PATTERNS: usize = 128;
 
 /// Only `notify-keyspace-events` can be set, and it is the cluster's.
-pub async fn config(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
+pub async fn config(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) -> Replied {
     let request = call.request();
     if is(request, 1, "set") {
         if request.argument_count() != 4 || !is(request, 2, EVENTS) {
@@ -75,7 +75,7 @@ pub async fn config(front: &Rc<Front>, connection: &Connection, call: &Call) -> 
                 "ERR CONFIG SET failed (possibly related to argument '{EVENTS}') - Invalid event class character. Use 'Ag$lshzxeKEtmdn'."
             ))
         })?;
-        return crate::news::set_events(front, events).await.map(|()| OK);
+        return crate::news::set_events(front, connection, events).await.map(|()| OK);
     }
     let names_events =
         |text: &[u8]| Pattern::new(&text.to_ascii_lowercase()).is_ok_and(|it| it.matches(EVENTS.as_bytes()));

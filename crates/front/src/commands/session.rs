@@ -104,13 +104,9 @@ pub fn client(front: &Front, connection: &Connection, request: &Request) -> Byte
                 Some(connection.session.borrow().name.as_bytes()).filter(|name| !name.is_empty()),
             );
         }),
-        (b"setname", [name]) => {
-            let reply = set(name, Session::set_name);
-            front.acquaintances.note_name(&connection.session.borrow());
-            reply
-        }
+        (b"setname", [name]) => set(name, Session::set_name),
         (b"setinfo", [field, text]) if field.eq_ignore_ascii_case(b"lib-name") => {
-            set(text, Session::set_library)
+            set(text, |session, text| session.library = text)
         }
         (b"setinfo", [field, text]) if field.eq_ignore_ascii_case(b"lib-ver") => {
             set(text, |session, text| session.library_version = text)

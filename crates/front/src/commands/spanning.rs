@@ -12,6 +12,7 @@ use super::common::{Replied, encode};
 use super::keyed::in_order;
 use super::keyspace::stopped_part_way;
 use crate::client::{Connection, Port};
+use crate::fate::gravest;
 use crate::routing::{MALFORMED_REPLY, STALE, ask_for};
 use crate::state::Front;
 use tenure_orders::{Transaction, Work};
@@ -37,7 +38,8 @@ pub async fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) ->
     let mut keys = Vec::from_iter((0..call.key_count()).map(|key| (key_slot(call.key(key)), key)));
     keys.sort_unstable();
     let covers = |slot| keys.binary_search_by_key(&slot, |&(slot, _)| slot).is_ok();
-    in_order(connection, call.access() != Access::Read, covers, gather(front, connection, call, &keys)).await
+    in_order(front, connection, call.access() != Access::Read, covers, gather(front, connection, call, &keys))
+        .await
 }
 
 /// `keys` has each one's slot and number, sorted. Returns only when every part that it began has its answer.
@@ -84,7 +86,7 @@ async fn gather(
     stream::iter(keys.chunk_by(|one, next| one.0 == next.0))
         .for_each_concurrent(PARTS_AT_ONCE, attempt)
         .await;
-    match failures.take().into_iter().min_by_key(|error| !error.starts_with(b"-UNKNOWN")) {
+    match gravest(failures.take()) {
         Some(error) if is_write && count.get() > 0 => {
             Err(front.encode_error(stopped_part_way("deletion", &error)))
         }

@@ -1,5 +1,6 @@
-//! `SUBSCRIBE`, `UNSUBSCRIBE` and their kin, and `PUBSUB`. Any node serves any channel, so nobody is redirected.
+//! `SUBSCRIBE`, `UNSUBSCRIBE` and their kin, and `PUBSUB`. Any node serves any channel, but see `news::following`.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::pin::pin;
@@ -7,16 +8,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures_util::future::select;
+use futures_util::future::{Either, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_commands::{Call, Pattern, Rejection};
-use tenure_host::{spawn, timeout};
+use tenure_host::{now, spawn, timeout};
 use tenure_orders::Work;
 use tenure_orders::news::{Kind, Listening, MOST_PATTERNS, MOST_TOPIC_BYTES, Topic};
-use tenure_resp::{Reply, key_slot};
+use tenure_resp::{Reply, Request, key_slot};
 
 use super::common::{Replied, encode, subcommand, unknown_subcommand};
-use crate::client::Connection;
+use crate::client::{Connection, Port};
 use crate::news::{self, Confirmations};
 use crate::replies;
 use crate::routing::{MALFORMED_REPLY, ask};
@@ -28,7 +29,12 @@ const MOST_NAME_BYTES: usize = 4 << 10;
 const TABLES: usize = 4;
 /// The answer to an `UNSUBSCRIBE` waits only so that counts of subscribers are right from then on.
 const UNSUBSCRIBING_PATIENCE: Duration = Duration::from_millis(200);
+/// S94: a request that changes more topics than this, in all feeds together, is run in pieces.
+const CHANGES_AT_ONCE: usize = 4096;
 const QUESTIONS_AT_ONCE: usize = 8;
+/// Longer than a takeover, and within the 5 s in which every request is answered.
+const SETTING_PATIENCE: Duration = Duration::from_secs(4);
+const NO_ROOM: &str = "ERR the cluster's clients have reached a node's limit of 8192 different patterns, or of 256 MiB of subscriptions";
 
 fn kind_of(call: &Call) -> Kind {
     match call.command().name {
@@ -44,74 +50,139 @@ fn named_topics(call: &Call) -> impl Iterator<Item = Topic> {
         .map(|name| Topic { kind: kind_of(call), name: Bytes::copy_from_slice(name) })
 }
 
-fn acknowledge(
-    front: &Front,
-    connection: &Connection,
-    call: &Call,
-    name: Option<&[u8]>,
-    output: &mut BytesMut,
-) {
-    let reply = &mut Reply::new(output, connection.session.borrow().protocol);
+/// S98: an unanswered request may yet make a message, which a change of subscriptions must not overtake.
+fn would_overtake(front: &Front, connection: &Connection) -> bool {
+    let first =
+        front.subscriptions.by_connection.borrow().get(&connection.id).map_or(0, |it| it.in_order_below);
+    let output = connection.output.borrow();
+    !output.has_answered(first..output.next_ticket())
+}
+
+/// The first few, and whether there are more.
+fn first_piece(front: &Front, mut topics: impl Iterator<Item = Topic>) -> (Vec<Topic>, bool) {
+    let (mut piece, mut changes) = (Vec::new(), 0);
+    while changes < CHANGES_AT_ONCE
+        && let Some(topic) = topics.next()
+    {
+        changes += news::partitions_of(front.layout, &topic).len();
+        piece.push(topic);
+    }
+    (piece, topics.next().is_some())
+}
+
+/// Each topic has a reply of its own, so the rest of a request can be run as another.
+fn end_piece(front: &Front, connection: &Connection, call: &Call, topics_done: usize, has_more: bool) {
+    if let Some(own) = front.subscriptions.by_connection.borrow_mut().get_mut(&connection.id) {
+        own.in_order_below = connection.output.borrow().next_ticket();
+    }
+    if has_more {
+        let rest = call.request().arguments_from(1).skip(topics_done);
+        let words = Vec::from_iter([call.request().argument(0)].into_iter().chain(rest));
+        connection.park(Call::new(Request::from_arguments(&words)).expect("it is the same command"));
+    }
+    // So that the time slice for reading requests sees what this one took.
+    now();
+}
+
+fn count_of(front: &Front, connection: &Connection, kind: Kind) -> usize {
+    front.subscriptions.by_connection.borrow().get(&connection.id).map_or(0, |it| it.count(kind))
+}
+
+fn acknowledge(command: &str, name: Option<&[u8]>, count: usize, reply: &mut Reply<'_>) {
     reply.push(3);
-    reply.bulk(call.command().name);
+    reply.bulk(command);
     reply.bulk_or_null(name);
-    reply.count(
-        front
-            .subscriptions
-            .by_connection
-            .borrow()
-            .get(&connection.id)
-            .map_or(0, |it| it.count(kind_of(call))),
-    );
+    reply.count(count);
 }
 
 /// It is answered once the owners know of it. Any message that comes sooner waits behind that answer.
 pub fn subscribe(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) {
-    let (mut output, mut confirmations, mut topics) = (BytesMut::new(), Confirmations::default(), Vec::new());
-    for topic in named_topics(call) {
-        if let Err(error) = add(front, connection, &topic, &mut confirmations) {
-            output.extend_from_slice(&error);
-            break;
-        }
-        acknowledge(front, connection, call, Some(&topic.name), &mut output);
-        topics.push(topic);
+    if would_overtake(front, connection) {
+        return connection.park(call.clone());
     }
-    let ticket = connection.reserve(output.len(), false);
+    let (mut confirmations, mut topics) = (Confirmations::default(), Vec::new());
+    let (piece, has_more) = first_piece(front, named_topics(call));
+    let added: Result<(), Bytes> = piece.into_iter().try_for_each(|topic| {
+        let is_refused = add(front, connection, &topic, &mut confirmations)?;
+        topics.push((topic, count_of(front, connection, kind_of(call)), is_refused));
+        Ok(())
+    });
+    let ticket = connection.reserve(topics.iter().map(|(topic, ..)| topic.bytes()).sum(), false);
+    end_piece(front, connection, call, topics.len(), has_more && added.is_ok());
+    let (command, protocol) = (call.command().name, connection.session.borrow().protocol);
     let (front, connection) = (front.clone(), connection.clone());
     spawn(async move {
         let confirm = async {
-            if topics.iter().any(Topic::may_get_events) {
-                news::await_setting(&front).await;
+            if topics.iter().any(|(topic, ..)| topic.may_get_events()) {
+                timeout(SETTING_PATIENCE, news::await_setting(&front)).await?;
                 confirmations.ask_again();
             }
-            confirmations.wait().await;
+            confirmations.try_wait().await
         };
-        select(pin!(confirm), pin!(connection.closed.until(|| connection.is_closed()))).await;
-        for topic in &topics {
-            let audiences = &mut *front.subscriptions.by_topic.borrow_mut();
-            let own =
-                audiences.get_mut(topic).and_then(|audience| audience.subscriptions.get_mut(&connection.id));
-            own.into_iter().for_each(|subscription| subscription.is_confirmed = true);
+        let closed = pin!(connection.closed.until(|| connection.is_closed()));
+        let Either::Left((confirmed, _)) = select(pin!(confirm), closed).await else { return };
+        if confirmed.is_none() {
+            // S96: ioredis may renew only what was confirmed. The close tells that nothing can be counted on.
+            front.clients.end(&connection);
         }
+        let (mut output, mut refused) = (BytesMut::new(), 0);
+        let reply = &mut Reply::new(&mut output, protocol);
+        for (topic, count, is_refused) in &topics {
+            if settle(&front, &connection, topic, is_refused.get()) {
+                acknowledge(command, Some(&topic.name), count.saturating_sub(refused), reply);
+            } else {
+                refused += 1;
+                reply.error(NO_ROOM);
+            }
+        }
+        output.extend(added.err());
         replies::answer(&front, &connection, ticket, output.freeze());
     });
 }
 
-pub fn unsubscribe(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) {
-    let (mut output, mut confirmations) = (BytesMut::new(), Confirmations::default());
-    let mut topics = Vec::from_iter(named_topics(call));
-    if topics.is_empty() {
-        topics = topics_of(front, connection);
-        topics.retain(|topic| topic.kind == kind_of(call));
+/// Confirms a subscription that its owners have answered for. Removes it, and returns false, if one had no room.
+fn settle(front: &Rc<Front>, connection: &Rc<Connection>, topic: &Topic, was_refused: bool) -> bool {
+    let audience = front.subscriptions.by_topic.borrow().get(topic).cloned();
+    let subscriptions = audience.as_ref().map(|it| it.subscriptions.borrow());
+    let Some(own) = subscriptions.as_ref().and_then(|it| it.get(&connection.id)) else {
+        // A later request has ended it, or an earlier one for the same topic was refused.
+        return !was_refused;
+    };
+    if !own.is_refused.get() {
+        own.confirmed_at.get_or_init(|| front.subscriptions.moment());
+        return true;
+    } else if own.has_heard.get() {
+        // Another owner's message follows the error, and would be taken for a reply.
+        front.clients.end(connection);
     }
+    drop(subscriptions);
+    remove(front, connection, topic, &mut Confirmations::default());
+    false
+}
+
+pub fn unsubscribe(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) {
+    if would_overtake(front, connection) {
+        return connection.park(call.clone());
+    }
+    let (mut output, mut confirmations) = (BytesMut::new(), Confirmations::default());
+    let (topics, has_more) = match front.subscriptions.by_connection.borrow().get(&connection.id) {
+        Some(own) if call.request().argument_count() == 1 => {
+            let onwards = own.all.range(Topic { kind: kind_of(call), name: Bytes::new() }..);
+            first_piece(front, onwards.take_while(|topic| topic.kind == kind_of(call)).cloned())
+        }
+        _ => first_piece(front, named_topics(call)),
+    };
+    let reply = &mut Reply::new(&mut output, connection.session.borrow().protocol);
+    let (command, count) = (call.command().name, || count_of(front, connection, kind_of(call)));
     for topic in &topics {
         remove(front, connection, topic, &mut confirmations);
-        acknowledge(front, connection, call, Some(&topic.name), &mut output);
+        acknowledge(command, Some(&topic.name), count(), reply);
     }
     if topics.is_empty() {
-        acknowledge(front, connection, call, None, &mut output);
+        acknowledge(command, None, count(), reply);
     }
     let ticket = connection.reserve(output.len(), false);
+    end_piece(front, connection, call, topics.len(), has_more);
     let (front, connection) = (front.clone(), connection.clone());
     spawn(async move {
         timeout(UNSUBSCRIBING_PATIENCE, confirmations.wait()).await;
@@ -119,8 +190,10 @@ pub fn unsubscribe(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) 
     });
 }
 
-pub fn remove_all(front: &Rc<Front>, connection: &Connection) {
-    for topic in topics_of(front, connection) {
+pub async fn remove_all(front: &Rc<Front>, connection: &Connection) {
+    let first = || front.subscriptions.by_connection.borrow().get(&connection.id)?.all.first().cloned();
+    while let Some(topic) = first() {
+        front.subscriptions.time_slice.pace().await;
         remove(front, connection, &topic, &mut Confirmations::default());
     }
 }
@@ -161,12 +234,14 @@ pub fn check_room(front: &Front, topic: &Topic) -> Result<(), Bytes> {
     Err(front.encode_error(format_args!("ERR {error}")))
 }
 
+/// Returns the subscription's [`Subscription::is_refused`].
 fn add(
     front: &Rc<Front>,
     connection: &Rc<Connection>,
     topic: &Topic,
     confirmations: &mut Confirmations,
-) -> Result<(), Bytes> {
+) -> Result<Rc<Cell<bool>>, Bytes> {
+    news::redirect_for(front, connection, topic).map_or(Ok(()), Err)?;
     let all = &front.subscriptions;
     let audiences = &mut *all.by_topic.borrow_mut();
     let audience = match audiences.entry(topic.clone()) {
@@ -177,12 +252,27 @@ fn add(
             let pattern = pattern.transpose().map_err(|error| front.encode_error(error))?;
             all.everywhere.update(|count| count + usize::from(news::is_everywhere(topic)));
             all.for_events.update(|count| count + usize::from(topic.may_get_events()));
-            place.insert(Audience { pattern, subscriptions: BTreeMap::new() })
+            place.insert(Rc::new(Audience { pattern, subscriptions: Default::default() }))
         }
     };
-    let Entry::Vacant(place) = audience.subscriptions.entry(connection.id) else { return Ok(()) };
-    place.insert(Subscription { connection: connection.clone(), is_confirmed: false });
-    news::set_topic(front, topic, audience.subscriptions.len() as u32, confirmations);
+    let subscriptions = &mut *audience.subscriptions.borrow_mut();
+    let is_new = !subscriptions.contains_key(&connection.id);
+    // A repeat waits for the owners too, since they may yet refuse the first.
+    news::set_topic(front, topic, subscriptions.len() as u32 + u32::from(is_new), confirmations);
+    if let Some(known) = subscriptions.get(&connection.id) {
+        return Ok(known.is_refused.clone());
+    }
+    let (confirmed_at, is_refused, has_heard) = Default::default();
+    subscriptions.insert(
+        connection.id,
+        Subscription {
+            connection: connection.clone(),
+            made_at: all.moment(),
+            confirmed_at,
+            is_refused,
+            has_heard,
+        },
+    );
     let by_connection = &mut *all.by_connection.borrow_mut();
     let own = by_connection.entry(connection.id).or_insert_with(|| {
         spawn(forget_when_closed(front.clone(), connection.clone()));
@@ -191,7 +281,7 @@ fn add(
     own.all.insert(topic.clone());
     own.sharded += usize::from(topic.kind == Kind::Shard);
     connection.session.borrow_mut().subscribed_bytes += TABLES * topic.bytes();
-    Ok(())
+    Ok(subscriptions[&connection.id].is_refused.clone())
 }
 
 fn remove(front: &Rc<Front>, connection: &Connection, topic: &Topic, confirmations: &mut Confirmations) {
@@ -200,11 +290,12 @@ fn remove(front: &Rc<Front>, connection: &Connection, topic: &Topic, confirmatio
     let Some((audience, own)) = audiences.get_mut(topic).zip(by_connection.get_mut(&connection.id)) else {
         return;
     };
-    if audience.subscriptions.remove(&connection.id).is_none() {
+    if audience.subscriptions.borrow_mut().remove(&connection.id).is_none() {
         return;
     }
-    news::set_topic(front, topic, audience.subscriptions.len() as u32, confirmations);
-    if audience.subscriptions.is_empty() {
+    let left = audience.subscriptions.borrow().len();
+    news::set_topic(front, topic, left as u32, confirmations);
+    if left == 0 {
         audiences.remove(topic);
         all.everywhere.update(|count| count - usize::from(news::is_everywhere(topic)));
         all.for_events.update(|count| count - usize::from(topic.may_get_events()));
@@ -217,8 +308,9 @@ fn remove(front: &Rc<Front>, connection: &Connection, topic: &Topic, confirmatio
 }
 
 async fn forget_when_closed(front: Rc<Front>, connection: Rc<Connection>) {
-    connection.closed.until(|| connection.is_closed()).await;
-    remove_all(&front, &connection);
+    let closed = pin!(connection.closed.until(|| connection.is_closed()));
+    select(closed, pin!(news::end_when_left_behind(&front, &connection))).await;
+    remove_all(&front, &connection).await;
     front.subscriptions.by_connection.borrow_mut().remove(&connection.id);
 }
 
@@ -232,11 +324,14 @@ pub async fn report(front: &Rc<Front>, connection: &Connection, call: &Call) -> 
         (b"channels", [] | [_]) => {
             let pattern = arguments.first().map(|text| Pattern::new(text));
             let pattern = pattern.transpose().map_err(|error| front.encode_error(error))?;
-            let mut counts = census(front, connection, kind, slots).await?;
-            counts.retain(|name, _| pattern.as_ref().is_none_or(|pattern| pattern.matches(name)));
+            let mut names = Vec::new();
+            for name in census(front, connection, kind, slots).await?.into_keys() {
+                front.subscriptions.time_slice.pace().await;
+                names.extend(pattern.as_ref().is_none_or(|pattern| pattern.matches(&name)).then_some(name));
+            }
             Ok(encode(front, connection, |reply| {
-                reply.array(counts.len());
-                counts.keys().for_each(|name| reply.bulk(name));
+                reply.array(names.len());
+                names.iter().for_each(|name| reply.bulk(name));
             }))
         }
         (b"numsub", names) => {
@@ -269,10 +364,15 @@ async fn census<'a>(
     kind: Kind,
     questions: impl Iterator<Item = (u16, Option<&'a [u8]>)>,
 ) -> Result<BTreeMap<Bytes, usize>, Bytes> {
-    if connection.port == crate::client::Port::Cluster {
-        let audiences = front.subscriptions.by_topic.borrow();
-        let own = audiences.iter().filter(|(topic, _)| topic.kind == kind);
-        return Ok(own.map(|(topic, audience)| (topic.name.clone(), audience.subscriptions.len())).collect());
+    let (all, mut counts) = (&front.subscriptions, BTreeMap::new());
+    if connection.port == Port::Cluster {
+        let count = |topic: &Topic, audience: &Rc<Audience>| {
+            counts.extend(
+                (topic.kind == kind).then(|| (topic.name.clone(), audience.subscriptions.borrow().len())),
+            );
+        };
+        all.time_slice.visit(&all.by_topic, .., count).await;
+        return Ok(counts);
     }
     let put = |(slot, name): (u16, Option<&[u8]>)| {
         ask(
@@ -281,12 +381,12 @@ async fn census<'a>(
             Work::Listening(Box::new(Listening::Count { kind, name: name.map(Bytes::copy_from_slice) })),
         )
     };
-    let (mut answers, mut counts) =
-        (stream::iter(questions).map(put).buffered(QUESTIONS_AT_ONCE), BTreeMap::new());
+    let mut answers = stream::iter(questions).map(put).buffered(QUESTIONS_AT_ONCE);
     while let Some(answer) = answers.try_next().await? {
         for pair in answer.as_array().ok_or(MALFORMED_REPLY)?.chunks_exact(2) {
             let (name, count) = pair[0].as_bytes().zip(pair[1].as_integer()).ok_or(MALFORMED_REPLY)?;
             counts.insert(name.clone(), count as usize);
+            all.time_slice.pace().await;
         }
     }
     Ok(counts)

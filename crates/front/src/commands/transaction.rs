@@ -1,19 +1,22 @@
 //! `MULTI` and `EXEC`, inside one slot. A transaction becomes one operation, so it is atomic.
 //! Nothing of it runs before `EXEC`.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::{Bytes, BytesMut};
 use tenure_commands::{Call, Database, Message, OTHER_DATABASE, ServerCommand};
 use tenure_resp::{Reply, Request};
-use tenure_scripts::Library;
+use tenure_scripts::{Library, Name};
 
 use super::common::{OK, cross_slot, encode, reject};
-use super::{access, functions, keyed, scripts, server, watch};
+use super::{checking, functions, keyed, scripts, server, watch};
 use crate::client::{Connection, Pending, Quirk};
 use crate::replies;
 use crate::state::Front;
+use tenure_host::hooks;
 use tenure_orders::{ScriptChanges, keep_script};
 use tenure_orders::{Step, Transaction, Work};
 
@@ -87,21 +90,26 @@ pub fn exec(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) {
         return reject(front, connection, "ERR EXEC without MULTI");
     }
     let session = connection.session.borrow();
-    let mut queued = session.transaction.queued.iter().flatten();
-    let has_function = queued.clone().any(functions::is_call);
+    let queued = session.transaction.queued.as_deref().unwrap_or_default();
+    let has_function = queued.iter().any(functions::is_call);
     // The user's rights may have changed since the commands were queued.
-    let mut refusal = queued.find_map(|call| access::refusal(front, connection, call));
+    let Poll::Ready(refusal) = checking::refusal(front, connection, queued) else {
+        let queued = queued.to_vec();
+        drop(session);
+        return checking::park(front, connection, call.clone(), queued);
+    };
+    let refusal = refusal.filter(|_| !hooks::sabotaged("S47.exec"));
     drop(session);
-    if has_function && refusal.is_none() {
-        let Some(catalog) = functions::catalog_for(front, connection, call) else { return };
-        refusal = catalog.err();
-    }
+    let needs_catalog = has_function && refusal.is_none();
+    let catalog_read =
+        if needs_catalog { functions::catalog_for(front, connection, call) } else { Some(Ok(())) };
+    let Some(catalog_read) = catalog_read else { return };
     if let Some(error) = refusal {
         begin_or_drop(front, connection, ServerCommand::Discard);
         return replies::answer_now(front, connection, error);
     }
     let mut pending = std::mem::take(&mut connection.session.borrow_mut().transaction);
-    let watch_has_failed = connection.refusals.borrow_mut().take_failed_watch() || pending.is_watch_broken;
+    let watch_has_failed = connection.refusals.borrow_mut().take_failed_watch() || pending.is_spoiled();
     if pending.is_aborted {
         return reject(front, connection, "EXECABORT Transaction discarded because of previous errors.");
     }
@@ -127,7 +135,9 @@ pub fn exec(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) {
     let publishes =
         (0..).zip(&calls).filter(|(_, call)| call.server_command() == Some(ServerCommand::Publish));
     let messages = Vec::from_iter(publishes.map(|(step, call)| (step, Message::of(call.request()))));
-    let steps = calls.into_iter().map(|call| step_of(front, connection, call, scripts, &mut pending));
+    let mut charged = BTreeSet::new();
+    let steps =
+        calls.into_iter().map(|call| step_of(front, connection, call, scripts, &mut pending, &mut charged));
     let steps = match steps.collect::<Result<Vec<_>, _>>() {
         Ok(steps) => steps,
         Err(error) => return reject(front, connection, error),
@@ -138,20 +148,19 @@ pub fn exec(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) {
         changes.calls.iter().for_each(|call| keep_script(call, &changes.precompiled, library));
     }
     let needs_store = || !messages.is_empty() || steps.iter().any(|step| !matches!(step, Step::Answered(_)));
-    if let Some(slot) = pending.slot.or_else(|| needs_store().then(|| scripts::any_slot(front))) {
+    if pending.slot.is_some() || needs_store() {
         if script_changes.is_some() {
             // A later request may name a script that this loads.
             connection.raise_barrier();
         }
         let mut transaction = Transaction::new(pending.watched, steps);
         (transaction.script_changes, transaction.messages) = (script_changes, messages);
-        return keyed::admit(
-            front,
-            connection,
-            slot,
-            pending.bytes,
-            Work::Transaction(Arc::new(transaction)),
-        );
+        let work = Work::Transaction(Arc::new(transaction));
+        let slot = pending.slot.unwrap_or_else(|| scripts::slot_for_keyless(front, work.slot_of_message()));
+        return match catalog_read {
+            Ok(()) => keyed::admit(front, connection, slot, pending.bytes, work),
+            Err(error) => keyed::turn_down(front, connection, slot, &work, error),
+        };
     }
     let reply = encode(front, connection, |reply| {
         reply.array(steps.len());
@@ -172,13 +181,14 @@ pub fn refuse_exec(front: &Front, connection: &Rc<Connection>) {
     reject(front, connection, error);
 }
 
-/// Charges the transaction for what the step holds beyond its request.
+/// Charges the transaction for what the step holds beyond its request. S101: not for a script that has been `charged`.
 fn step_of(
     front: &Front,
     connection: &Connection,
     call: Call,
     scripts: &Library,
     pending: &mut Pending,
+    charged: &mut BTreeSet<Name>,
 ) -> Result<Step, &'static str> {
     let (request_bytes, mut answer) = (call.request().frame().len(), BytesMut::new());
     let reply = &mut Reply::new(&mut answer, connection.session.borrow().protocol);
@@ -191,7 +201,10 @@ fn step_of(
                 false => scripts.prepare(call, &pending.precompiled),
             };
             let eval = Box::new(eval.under(connection.session.borrow().restrictions()));
-            return pending.grow(eval.bytes() - request_bytes).map(|()| Step::Eval(eval));
+            let is_new = eval.script_name().is_none_or(|name| charged.insert(name));
+            return pending
+                .grow(if is_new { eval.bytes() - request_bytes } else { 0 })
+                .map(|()| Step::Eval(eval));
         }
         Some(ServerCommand::Script) => scripts.answer(call.request(), &pending.precompiled, reply),
         Some(ServerCommand::Publish) => reply.raw(&front.outbox.blank),

@@ -4,25 +4,29 @@
 //! sends the transaction there without the `WATCH`. So a watching connection is never redirected: its requests
 //! are forwarded. And a watch that cannot be honoured ends in a null `EXEC`, as a conflict does.
 //!
-//! Some libraries send `EXEC` on whichever connection is the slot's by then, and say nothing. No node can tell that from
-//! a transaction that was never watched, so they may not watch, unless their name begins with `watch:`. That declares
-//! that each transaction has exactly one `WATCH`, so one that has none is known to have lost it.
+//! S70. Some libraries send `EXEC` on whichever connection is the slot's by then, and say nothing. No node can tell that from
+//! a transaction that was never watched. So only those that are known not to may watch, and clients whose name begins with
+//! `watch:`. That declares that each transaction has exactly one `WATCH`, so one that has none is known to have lost it.
 
 use std::rc::Rc;
 
 use bytes::{Buf, Bytes};
 use tenure_commands::Call;
+use tenure_host::hooks;
 
 use super::common::{OK, Replied, cross_slot};
 use super::keyed;
 use crate::client::{Connection, Pending, Session};
+use crate::fate::Fate;
 use crate::replies::refuse;
 use crate::routing::{MALFORMED_REPLY, ask};
 use crate::state::Front;
 use tenure_orders::{VERSION_BYTES, Work};
 
-const DANGER: &str = "drops a WATCH unnoticed when a node leaves or fails, and would lose updates";
-const REMEDY: &str = "watch with a client whose name, set in the library's options, begins with 'watch:'; \
+const DANGER: &str =
+    "may be one that drops a WATCH unnoticed when its connection ends, and that would lose updates";
+const REMEDY: &str = "watch with a client whose name, set in the library's options, begins with 'watch:' \
+    (in redis-rs, give set_lib_name 'watch:redis-rs'); \
     or use SET with IFEQ, or a script (EVAL); or, for software that cannot be changed, such as Celery, give its user \
     the rule unguarded-watch in --acl-file";
 const NO_WATCH: &str = "EXECABORT Transaction discarded because this connection has no watch, though its name begins \
@@ -42,31 +46,34 @@ pub fn breach(session: &Session, pending: &Pending) -> Option<&'static str> {
 
 /// The error for a client that may not watch.
 pub fn prohibition(front: &Front, connection: &Connection) -> Option<Bytes> {
-    if connection.session.borrow().user.as_ref().is_some_and(|user| user.watches_unguarded) {
+    if connection.is_unchangeable() {
         return None;
     }
-    let (who, otherwise) = front.acquaintances.loser_of_watches(connection)?;
-    Some(front.encode_error(format_args!("ERR {who} {DANGER}; {REMEDY}{otherwise}")))
+    let who = connection.session.borrow().loser_of_watches().filter(|_| !hooks::sabotaged("S70"))?;
+    Some(front.encode_error(format_args!("ERR {who} {DANGER}; {REMEDY}")))
+}
+
+/// S71. For a `WATCH` that fails. Its program may never look at the reply.
+pub fn spoil(connection: &Connection) {
+    connection.session.borrow_mut().transaction.is_watch_broken = !hooks::sabotaged("S71");
 }
 
 pub async fn watch(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
-    let slot = call.slot().map_err(|_| cross_slot(front, connection))?;
+    let slot = call.slot().inspect_err(|_| spoil(connection)).map_err(|_| cross_slot(front, connection))?;
     let (ticket, work) = (connection.last_ticket(), Work::Versions(Box::new(call.clone())));
     let outcome = match keyed::refusal(front, connection, slot, ticket, &work) {
         Some(refusal) => Err(refusal),
         None => add(front, connection, slot, call, work.clone()).await,
     };
     let Err(error) = outcome else { return Ok(OK) };
-    {
-        let is_prohibited = prohibition(front, connection).is_some();
-        let pending = &mut connection.session.borrow_mut().transaction;
-        // A client that has seen an error knows that it watches nothing. But a program that has always been allowed to
-        // watch may never look at the reply.
-        if pending.watched_slot().is_some() || is_prohibited {
-            pending.is_watch_broken = true;
-        } else {
-            connection.refusals.borrow_mut().note_failed_watch(ticket);
-        }
+    if Fate::of(&error) == Fate::Redirected {
+        // The library takes the whole attempt elsewhere, and may use this connection for other transactions.
+        connection.refusals.borrow_mut().note_failed_watch(ticket);
+    } else if keyed::is_refusal(&error) && connection.session.borrow().watched_slot().is_none() {
+        // A pool lends the connection to other work, with no `UNWATCH`.
+        connection.session.borrow_mut().transaction.unwatched_slots.insert(slot);
+    } else {
+        spoil(connection);
     }
     Err(if keyed::is_refusal(&error) { refuse(front, connection, slot, ticket, &work, error) } else { error })
 }

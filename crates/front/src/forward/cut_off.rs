@@ -52,6 +52,9 @@ pub async fn note_replaced(front: Rc<Front>, plan_version: u64) {
     }
     front.cut_off_until.set(now() + NEWS_LIFETIME);
     for connection in front.clients.all() {
-        front.clients.close(&connection);
+        // What awaits the pool gets no answer, as after a crash.
+        _ = connection.write();
+        connection.finish_sending();
+        front.clients.release(&connection);
     }
 }

@@ -14,7 +14,12 @@ use crate::replies::spell_out;
 use crate::routing::{HALF_CLOSE, gives_up_waiting, is_given_up};
 use crate::state::Front;
 
-pub async fn send(front: &Front, channel: &Channel, stream: &Stream) -> Result<Infallible, Failure> {
+pub async fn send(
+    front: &Front,
+    channel: &Channel,
+    stream: &Stream,
+    version: u16,
+) -> Result<Infallible, Failure> {
     // The owner may have no room for orders. It is given up if it falls silent.
     let (mut batch, mut writer) = (Vec::new(), Writer::new(stream, None));
     let put_notices = |writer: &mut Writer<'_>| {
@@ -39,15 +44,15 @@ pub async fn send(front: &Front, channel: &Channel, stream: &Stream) -> Result<I
         }
         put_notices(&mut writer);
         for id in batch.drain(..) {
-            if channel.leave_if_brief(id, front.config.is_gateway(), &mut writer.output) {
+            if channel.leave_if_brief(id, &mut writer.output)
+                || !channel.arrange_escort(id, |get| spell_out(front, get))
+            {
                 continue;
-            } else if front.config.is_gateway() {
-                channel.arrange_escort(id, |get| spell_out(front, get));
             }
             channel.leave(id, |operation, question| {
                 let permit = operation.order.writes().then(|| prepare_write(front, channel, operation));
-                let work = question.unwrap_or(operation.work_to_send());
-                wire::put_order(&mut writer.output, id, &operation.order, work, permit);
+                let work = question.unwrap_or(&operation.order.work);
+                wire::put_order(&mut writer.output, id, &operation.order, work, permit, version);
             });
             if writer.is_full() {
                 writer.flush(&[]).await?;
@@ -88,7 +93,7 @@ pub async fn vouch(front: &Front, channel: &Channel) -> Result<Infallible, Failu
         channel.activity.until(|| !channel.doubted.borrow().is_empty()).await;
         let doubted = channel.doubted.take();
         // This machine may have been paused without its clocks counting that. The wait also brings in any hang-up.
-        let is_time_known = front.backend.confirmed_time_ms(HALF_CLOSE).await.is_ok();
+        let is_time_known = front.backend.confirmed_time_us(HALF_CLOSE).await.is_ok();
         front.note_uncounted_pause();
         // Until then it is not known which clients have given up.
         while front.is_waking() {

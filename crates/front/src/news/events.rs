@@ -15,20 +15,25 @@ use tenure_orders::wire::Notice;
 
 use super::Confirmations;
 use super::hearing::disconnect;
+use crate::client::Connection;
 use crate::routing::catalog;
 use crate::state::Front;
 use crate::state::catalog::{EVENTS, EVENTS_IN_FORCE, EVENTS_VERSION};
 
 const READING_INTERVAL: Duration = Duration::from_millis(100);
 const TIME_TO_FOLLOW: Duration = Duration::from_millis(500);
+/// S3: this step's own error would say that nothing was changed.
+const NOT_IN_FORCE: Bytes = Bytes::from_static(
+    b"-UNKNOWN the setting is saved, but may not be in force on every node; set it again\r\n",
+);
 
 /// `CONFIG SET notify-keyspace-events`.
-pub async fn set_events(front: &Rc<Front>, events: Events) -> Result<(), Bytes> {
+pub async fn set_events(front: &Rc<Front>, client: &Rc<Connection>, events: Events) -> Result<(), Bytes> {
     let field = |name: &'static str, value: String| (Bytes::from(name), Some(value.into()));
     let (mut version, mut is_in_force) = (0, false);
-    catalog::change(front, |now| {
+    catalog::change(front, Some(client), |now| {
         let is_new = now.events != events;
-        version = if is_new { now.version + 1 } else { now.events_version };
+        version = if is_new { catalog::next_version(front, now) } else { now.events_version };
         is_in_force = now.events_in_force >= version;
         let fields = [field(EVENTS, events.to_string()), field(EVENTS_VERSION, version.to_string())];
         Ok(if is_new { fields.into() } else { Vec::new() })
@@ -39,7 +44,9 @@ pub async fn set_events(front: &Rc<Front>, events: Events) -> Result<(), Bytes> 
     }
     sleep(TIME_TO_FOLLOW).await;
     let mark = || field(EVENTS_IN_FORCE, version.to_string());
-    catalog::change(front, |now| Ok(Vec::from_iter((now.events_in_force < version).then(mark)))).await
+    let marked =
+        catalog::change(front, None, |now| Ok(Vec::from_iter((now.events_in_force < version).then(mark))));
+    marked.await.or(Err(NOT_IN_FORCE))
 }
 
 /// For a new subscriber: until the front follows the present setting.
@@ -61,8 +68,13 @@ pub(super) async fn follow_setting(front: Rc<Front>) {
             continue;
         };
         if catalog.events_in_force > copy.followed_events.replace(told) && !hooks::sabotaged("S46") {
-            let audiences = front.subscriptions.by_topic.borrow();
-            disconnect(&front, audiences.keys().filter(|topic| topic.may_get_events()));
+            let (all, gap_at) = (&front.subscriptions, front.subscriptions.moment());
+            let tell = |topic: &Topic, audience: &Rc<_>| {
+                if topic.may_get_events() {
+                    disconnect(&front, audience, gap_at);
+                }
+            };
+            all.time_slice.visit(&all.by_topic, .., tell).await;
         }
         copy.has_followed.notify();
         if catalog.events_version == told {

@@ -1,19 +1,30 @@
 //! What a front does with news.
 //!
 //! S35: a subscriber that may have missed a message is disconnected, which is how it would tell with any Redis server.
+//!
+//! S94: telling subscribers is a chore of the feed, and takes as many turns as it needs. Publishers wait for it.
+
+use std::rc::Rc;
 
 use bytes::Bytes;
 use tenure_commands::Message;
 use tenure_host::hooks;
 use tenure_orders::NodeId;
 use tenure_orders::news::{Item, Kind, News, Topic};
+use tenure_resp::key_slot;
 
+use crate::client::Connection;
 use crate::replies;
 use crate::state::Front;
 use crate::state::feeds::{Feed, State};
+use crate::state::subscriptions::{Audience, Subscription};
 
 /// A subscriber that has this much unread is disconnected.
 const MOST_UNREAD_BYTES: usize = 32 << 20;
+/// With this much to deliver, a front holds back the publishers at its own node's partitions...
+const AMPLE_UNDELIVERED_BYTES: usize = 1 << 20;
+/// ...and with this much, a further message ends its feed.
+const MOST_UNDELIVERED_BYTES: usize = 128 << 20;
 
 /// `from` is `None` for this node's own owner.
 pub fn hear(front: &Front, from: Option<NodeId>, News { partition, feed: id, item }: News) {
@@ -22,14 +33,34 @@ pub fn hear(front: &Front, from: Option<NodeId>, News { partition, feed: id, ite
     match (item, feed.state.get()) {
         (Item::Opened { epoch, is_whole }, before) => {
             if before != State::Closed && !is_whole {
-                tell_of_gap(front, &feed);
+                tell_of_gap(&feed);
             }
             feed.state.set(State::Open { node: from, epoch });
         }
-        (Item::Message(message), _) => deliver(front, &message),
+        (Item::Message(_), _) if front.subscriptions.undelivered_bytes.get() > MOST_UNDELIVERED_BYTES => {
+            break_off(&feed)
+        }
+        (Item::Message(message), _) => {
+            front.subscriptions.undelivered_bytes.update(|bytes| bytes + chore_bytes(&message));
+            feed.chores.add(deliver(feed.front(), message, front.subscriptions.moment()));
+        }
         (Item::Changed(key), _) => front.waiters.note_change(&key),
         (Item::Ended { is_whole: true }, State::Open { epoch, .. }) => end(&feed, State::HandedOver(epoch)),
-        (Item::Ended { .. }, _) => break_off(front, &feed),
+        (Item::Ended { .. }, _) => break_off(&feed),
+    }
+}
+
+/// Until the front has little left to deliver.
+pub async fn room_for_news(front: &Front) {
+    let all = &front.subscriptions;
+    all.has_delivered.until(|| all.undelivered_bytes.get() < AMPLE_UNDELIVERED_BYTES).await;
+}
+
+/// Until this front's subscribers have what it has heard by now from the channel's partition.
+pub(super) async fn await_delivery(front: &Front, channel: &[u8]) {
+    let feed = front.feeds.borrow().get(&front.layout.partition_of(key_slot(channel))).cloned();
+    if let Some(feed) = feed {
+        feed.chores.catch_up().await;
     }
 }
 
@@ -37,13 +68,13 @@ pub fn hear(front: &Front, from: Option<NodeId>, News { partition, feed: id, ite
 pub fn note_break(front: &Front, node: NodeId) {
     for feed in front.feeds.borrow().values() {
         if matches!(feed.state.get(), State::Open { node: source, .. } if source == Some(node)) {
-            break_off(front, feed);
+            break_off(feed);
         }
     }
 }
 
-pub(super) fn break_off(front: &Front, feed: &Feed) {
-    tell_of_gap(front, feed);
+pub(super) fn break_off(feed: &Rc<Feed>) {
+    tell_of_gap(feed);
     end(feed, State::Closed);
 }
 
@@ -53,52 +84,87 @@ fn end(feed: &Feed, state: State) {
     feed.check();
 }
 
-fn tell_of_gap(front: &Front, feed: &Feed) {
+fn tell_of_gap(feed: &Rc<Feed>) {
     feed.confirmed.set(0);
-    disconnect(front, feed.topics.borrow().keys());
+    let (front, broken) = (feed.front(), feed.clone());
+    let gap_at = front.subscriptions.moment();
+    feed.chores.add(async move {
+        let tell = |topic: &Topic, _: &u32| {
+            front.subscriptions.by_topic.borrow().get(topic).inspect(|it| disconnect(&front, it, gap_at));
+        };
+        front.subscriptions.time_slice.visit(&broken.topics, .., tell).await;
+    });
 }
 
-/// Tells the topics' subscribers that they may have missed something.
-pub(super) fn disconnect<'a>(front: &Front, topics: impl Iterator<Item = &'a Topic>) {
-    let audiences = front.subscriptions.by_topic.borrow();
-    for subscription in
-        topics.filter_map(|topic| audiences.get(topic)).flat_map(|it| it.subscriptions.values())
-    {
-        if subscription.is_confirmed && !subscription.connection.is_ending() && !hooks::sabotaged("S35.gap") {
+/// Tells those who counted on messages at that moment that they may have missed some.
+pub(super) fn disconnect(front: &Front, audience: &Audience, gap_at: u64) {
+    for Subscription { connection, confirmed_at, .. } in audience.subscriptions.borrow().values() {
+        let was_confirmed = confirmed_at.get().is_some_and(|&at| at < gap_at);
+        if was_confirmed && !connection.is_ending() && !hooks::sabotaged("S35.gap") {
             hooks::probe("front: a subscriber was told of a gap");
             front.counters.subscriber_gaps.add();
-            front.clients.end(&subscription.connection);
+            front.clients.end(connection);
         }
     }
 }
 
-fn deliver(front: &Front, message: &Message) {
-    let (audiences, Message { channel, payload, .. }) = (front.subscriptions.by_topic.borrow(), message);
-    let patterns = audiences
-        .range(Topic { kind: Kind::Pattern, name: Bytes::new() }..)
-        .take_while(|_| !message.is_sharded);
+/// S77: the owner has no room for this topic, and keeps the rest of the feed.
+pub(super) fn note_refusal(front: &Front, feed: &Feed, topic: &Topic) {
+    if topic.kind == Kind::Key {
+        feed.refused_keys.borrow_mut().insert(topic.clone());
+    } else if let Some(audience) = front.subscriptions.by_topic.borrow().get(topic) {
+        audience.subscriptions.borrow().values().for_each(|subscription| subscription.is_refused.set(true));
+        disconnect(front, audience, front.subscriptions.moment());
+    }
+}
+
+/// Sends what answers no request. It passes a blocked command, which is the last that its connection has taken.
+fn push(front: &Front, connection: &Rc<Connection>, encoded: Bytes) {
+    let ticket = match front.waiters.places.borrow_mut().get_mut(&connection.id) {
+        Some(place) => {
+            std::mem::replace(place, connection.reserve(connection.session.borrow().waiting_bytes, true))
+        }
+        None => connection.reserve(0, false),
+    };
+    replies::answer(front, connection, ticket, encoded);
+}
+
+fn chore_bytes(message: &Message) -> usize {
+    512 + message.bytes()
+}
+
+async fn deliver(front: Rc<Front>, message: Message, heard_at: u64) {
+    let (all, Message { channel, payload, is_sharded }) = (&front.subscriptions, &message);
+    let by_name =
+        all.by_topic.borrow().get(&Topic { kind: Kind::of(&message), name: channel.clone() }).cloned();
+    let mut audiences = Vec::from_iter(by_name.map(|audience| (None, audience)));
+    if !is_sharded {
+        let [patterns, keys] = [Kind::Pattern, Kind::Key].map(|kind| Topic { kind, name: Bytes::new() });
+        let add_if_matching = |topic: &Topic, audience: &Rc<Audience>| {
+            if audience.pattern.as_ref().is_some_and(|pattern| pattern.matches(channel)) {
+                audiences.push((Some(topic.name.clone()), audience.clone()));
+            }
+        };
+        all.time_slice.visit(&all.by_topic, patterns..keys, add_if_matching).await;
+    }
     let subject = message.subject();
-    let by_name = audiences.get_key_value(&Topic { kind: Kind::of(message), name: channel.clone() });
-    for (topic, audience) in by_name.into_iter().chain(patterns) {
-        let words: &[&[u8]] = match &audience.pattern {
-            Some(pattern) if pattern.matches(channel) => &[b"pmessage", &topic.name, channel, payload],
-            Some(_) => continue,
-            None => &[if message.is_sharded { b"smessage" } else { b"message" }, channel, payload],
+    for (pattern, audience) in &audiences {
+        let words: &[&[u8]] = match pattern {
+            Some(pattern) => &[b"pmessage", pattern, channel, payload],
+            None => &[if *is_sharded { b"smessage" } else { b"message" }, channel, payload],
         };
         let mut by_protocol = [None, None];
-        for connection in
-            audience.subscriptions.values().map(|it| &it.connection).filter(|it| !it.is_ending())
-        {
-            if let Some((database, key)) = subject
-                && connection.session.borrow().restrictions().is_some_and(|it| !it.show_key(database, key))
-            {
-                continue;
-            }
-            if connection.output.borrow().reply_bytes() > MOST_UNREAD_BYTES {
+        let give = |_: &u64, Subscription { connection, has_heard, made_at, .. }: &Subscription| {
+            let is_hidden = |(database, key)| {
+                connection.session.borrow().restrictions().is_some_and(|it| !it.show_key(database, key))
+            };
+            if *made_at > heard_at || connection.is_ending() || subject.is_some_and(is_hidden) {
+                return;
+            } else if connection.output.borrow().reply_bytes() > MOST_UNREAD_BYTES {
                 tracing::warn!(client = %connection.address, "closing a connection: it does not read its messages");
                 front.counters.shed_connections.add();
                 front.clients.close(connection);
-                continue;
+                return;
             }
             let protocol = connection.session.borrow().protocol;
             let encoded = by_protocol[protocol as usize].get_or_insert_with(|| {
@@ -107,7 +173,11 @@ fn deliver(front: &Front, message: &Message) {
                     words.iter().for_each(|word| reply.bulk(word));
                 })
             });
-            replies::answer_now(front, connection, encoded.clone());
-        }
+            has_heard.set(true);
+            push(&front, connection, encoded.clone());
+        };
+        all.time_slice.visit(&audience.subscriptions, .., give).await;
     }
+    all.undelivered_bytes.update(|bytes| bytes - chore_bytes(&message));
+    all.has_delivered.notify();
 }

@@ -1,7 +1,8 @@
 //! Sending messages to the owners of their channels.
 //!
 //! S36: a message leaves only when all that its connection sent before it has been answered, other messages apart. So
-//! whoever gets it finds those writes saved. One from a transaction or a script leaves when that has been saved.
+//! whoever gets it finds those writes saved: if one was refused, so is the message.
+//! One from a transaction or a script leaves when that has been saved.
 //! A connection's messages leave in the order of its requests, however they were made.
 
 use std::rc::Rc;
@@ -10,28 +11,43 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tenure_commands::Message;
 use tenure_host::spawn;
-use tenure_orders::{OPERATION_BYTES, Work};
+use tenure_orders::{OPERATION_BYTES, Order, Work};
 use tenure_resp::{Protocol, key_slot};
 use tenure_users::Denial;
 
-use crate::client::{Connection, Ticket};
+use super::hearing::await_delivery;
+use crate::client::{BEHIND_A_REFUSAL, Connection, Ticket};
+use crate::operation::Awaited;
 use crate::replies;
-use crate::routing::ask_as;
+use crate::routing::ask_with;
 use crate::state::Front;
 use crate::state::outbox::Committed;
 
 const MESSAGES_AT_ONCE: usize = 256;
+/// S55: libraries raise a step's error for the whole transaction, so it must not be one that says that nothing changed.
+const UNPUBLISHED: Bytes = Bytes::from_static(
+    b"-ERR the transaction ran and was saved, but this message may not have been published\r\n",
+);
 
 /// For the request that has just been read.
 pub fn publish(front: &Rc<Front>, connection: &Rc<Connection>, message: Message) {
     let (ticket, timing) = (connection.reserve(message.bytes(), false), connection.latest.get());
+    connection.burst.note_write(ticket);
     let charge = front.clients.flight.requests.take(2 * message.bytes() + OPERATION_BYTES);
     let (front, connection) = (front.clone(), connection.clone());
     spawn(async move {
         await_turn(&connection, ticket).await;
         if !connection.is_closed() {
             pass_turn(&connection, ticket);
-            let reply = send(&front, &connection, &message).await;
+            let order = order_for(&front, &connection, &message);
+            let reply = if connection.refusals.borrow().bars_message(ticket) {
+                connection.retire();
+                replies::bar(&front, &connection, Some(order.slot), ticket, true, BEHIND_A_REFUSAL)
+            } else {
+                let place = Some((connection.clone(), ticket));
+                ask_with(&front, order, Awaited { place, ..Awaited::default() }).await
+            };
+            await_delivery(&front, &message.channel).await;
             replies::note_latency(&front, &connection, timing, reply.starts_with(b"-"), || None);
             drop(charge);
             replies::answer(&front, &connection, ticket, reply);
@@ -55,14 +71,13 @@ fn pass_turn(connection: &Connection, ticket: Ticket) {
 }
 
 /// It goes out even if its client has hung up, since it can overwrite nothing.
-async fn send(front: &Rc<Front>, connection: &Connection, message: &Message) -> Bytes {
-    let order = front.order(
+fn order_for(front: &Front, connection: &Connection, message: &Message) -> Order {
+    front.order(
         Work::Call(message.call()),
         Protocol::Resp2,
         key_slot(&message.channel),
         connection.session_id,
-    );
-    ask_as(front, order, None).await
+    )
 }
 
 pub(super) async fn publish_for_committed(front: Rc<Front>) {
@@ -95,7 +110,18 @@ async fn finish(front: Rc<Front>, Committed { connection, ticket, reply, mut mes
         if count == messages.len() {
             pass_turn(&connection, ticket);
         }
-        (outgoing.is_queued, send(&front, &connection, &outgoing.message).await)
+        let order = order_for(&front, &connection, &outgoing.message);
+        let is_slot_barred = connection.refusals.borrow().inherited_by(order.slot, ticket).is_some();
+        // A script's error would replace its reply, which cannot be had again. So only its channel's order is worth that.
+        if connection.refusals.borrow().bars_message(ticket) && (outgoing.is_queued || is_slot_barred) {
+            connection.retire();
+            return (outgoing.is_queued, UNPUBLISHED);
+        }
+        // An earlier message may yet be refused, and this one with it. What has barred the slot by now was no message.
+        let place = (!is_slot_barred).then(|| (connection.clone(), ticket));
+        let answer = ask_with(&front, order, Awaited { place, ..Awaited::default() }).await;
+        await_delivery(&front, &outgoing.message.channel).await;
+        (outgoing.is_queued, if answer.starts_with(b"-") { UNPUBLISHED } else { answer })
     });
     let answers: Vec<_> = sendings.buffered(MESSAGES_AT_ONCE).collect().await;
     let (queued, of_scripts): (Vec<_>, Vec<_>) = answers.into_iter().partition(|&(is_queued, _)| is_queued);

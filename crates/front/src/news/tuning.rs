@@ -1,24 +1,22 @@
 //! Keeping a feed open from each partition that has wanted topics, wherever that goes.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::select;
-use tenure_host::{hooks, now, sleep, sleep_until, spawn, timeout};
+use bytes::Bytes;
+use tenure_host::{Chores, hooks, now, sleep, spawn, timeout};
 use tenure_orders::news::{Kind, Listening, Topic};
 use tenure_orders::{Layout, PartitionId, Work};
 use tenure_resp::{Value, key_slot};
 
-use super::events::{ask_for_events, wanted_events};
-use super::hearing::break_off;
+use super::checking::prove_ownership;
+use super::events::wanted_events;
+use super::hearing::{break_off, note_refusal};
 use crate::routing::ask;
 use crate::state::Front;
 use crate::state::feeds::{Feed, State};
 
-/// A node that sends feeds is asked this often whether it still does.
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A partition's new owner can answer before the last news of its former one has come.
 const END_PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -62,10 +60,19 @@ impl Confirmations {
 
     /// Until all have at the same moment.
     pub async fn wait(&self) {
-        while let Some((feed, wanted)) = self.0.values().find(|(feed, wanted)| feed.confirmed.get() < *wanted)
-        {
-            feed.has_confirmed.until(|| feed.confirmed.get() >= *wanted).await;
+        while self.try_wait().await.is_none() {}
+    }
+
+    /// The same, but it gives up if one of them finds its partition out of reach.
+    pub async fn try_wait(&self) -> Option<()> {
+        let began = now();
+        while let Some((feed, _)) = self.0.values().find(|(feed, wanted)| feed.confirmed.get() < *wanted) {
+            if feed.out_of_reach_at.get() > began {
+                return None;
+            }
+            feed.has_confirmed.notified().await;
         }
+        Some(())
     }
 }
 
@@ -73,7 +80,8 @@ impl Confirmations {
 pub fn set_topic(front: &Rc<Front>, topic: &Topic, clients: u32, confirmations: &mut Confirmations) {
     for partition in partitions_of(front.layout, topic) {
         let open = || {
-            let feed = Rc::new(Feed { partition, ..Feed::default() });
+            let chores = Chores::new(front.subscriptions.time_slice.clone());
+            let feed = Rc::new(Feed { front: Rc::downgrade(front), partition, chores, ..Feed::default() });
             spawn(keep_tuned(front.clone(), feed.clone()));
             feed
         };
@@ -84,16 +92,34 @@ pub fn set_topic(front: &Rc<Front>, topic: &Topic, clients: u32, confirmations: 
     front.topics_changed.notify();
 }
 
+pub async fn tell_owner(
+    front: &Rc<Front>,
+    partition: PartitionId,
+    listening: Listening,
+) -> Result<Value, Bytes> {
+    ask(front, front.layout.slots_of(partition).start, Work::Listening(Box::new(listening))).await
+}
+
 async fn keep_tuned(front: Rc<Front>, feed: Rc<Feed>) {
     let slot = front.layout.slots_of(feed.partition).start;
-    let send = |listening| ask(&front, slot, Work::Listening(Box::new(listening)));
+    let send = |listening| tell_owner(&front, feed.partition, listening);
     let mut id = 0;
     while !feed.topics.borrow().is_empty() {
+        if feed.is_doubted.get() || feed.state.get() == State::Closed {
+            let proof = prove_ownership(&front, slot).await;
+            feed.is_doubted.set(false);
+            if proof.is_err() {
+                break_off(&feed);
+                feed.note_outage();
+                continue;
+            }
+        }
+        if front.subscriptions.time_slice.is_over() {
+            front.subscriptions.time_slice.next().await;
+        }
         let (wanted, before) = (feed.wanted.get(), feed.state.get());
         let topics = topics_to_send(&feed);
-        let keys = Vec::from_iter(
-            topics.iter().filter(|(it, _)| it.kind == Kind::Key).map(|(it, _)| it.name.clone()),
-        );
+        let sent = Vec::from_iter(topics.iter().map(|(topic, _)| topic.clone()));
         let listening = if let State::Open { .. } = before {
             Listening::Tune { feed: id, events: wanted_events(&front), topics }
         } else {
@@ -105,11 +131,15 @@ async fn keep_tuned(front: Rc<Front>, feed: Rc<Feed>) {
         let is_all = feed.unsent.borrow().is_empty();
         let answer = send(listening).await;
         let has_ended = || feed.id.get().is_none();
-        if answer == Ok(Value::Integer(1)) {
+        if let Ok(open @ (Value::Integer(1) | Value::Array(_))) = &answer {
+            let refused = open.as_array().into_iter().flatten().filter_map(Value::as_integer);
+            refused
+                .filter_map(|at| sent.get(at as usize))
+                .for_each(|topic| note_refusal(&front, &feed, topic));
             // S34: the keys may have changed while no feed had them.
-            keys.iter()
-                .filter(|_| !hooks::sabotaged("S34.gap"))
-                .for_each(|key| front.waiters.note_change(key));
+            sent.iter()
+                .filter(|topic| topic.kind == Kind::Key && !hooks::sabotaged("S34.gap"))
+                .for_each(|key| front.waiters.note_change(&key.name));
             if is_all && !has_ended() {
                 feed.confirmed.set(wanted);
                 feed.has_confirmed.notify();
@@ -121,7 +151,10 @@ async fn keep_tuned(front: Rc<Front>, feed: Rc<Feed>) {
                 timeout(END_PATIENCE, feed.changed.until(has_ended)).await;
             }
             if !has_ended() {
-                break_off(&front, &feed);
+                break_off(&feed);
+            }
+            if answer.is_err() {
+                feed.note_outage();
             }
             if before == State::Closed {
                 sleep(RETRY_PAUSE).await;
@@ -146,33 +179,6 @@ fn topics_to_send(feed: &Feed) -> Vec<(Topic, u32)> {
     }
     unsent.clear();
     topics.keys().cloned().map(counted).collect()
-}
-
-/// An owner that is frozen or cut off ends no feed. So one is checked when the routes name another owner, and one of each
-/// node's every second.
-pub(super) async fn look_after_feeds(front: Rc<Front>) {
-    let mut round_at = now();
-    loop {
-        front.topics_changed.until(|| !front.feeds.borrow().is_empty()).await;
-        select(pin!(front.routes_changed().notified()), sleep_until(round_at)).await;
-        let (routes, mut one_each) = (front.routes(), BTreeMap::new());
-        for feed in front.feeds.borrow().values() {
-            let State::Open { node: Some(node), .. } = feed.state.get() else { continue };
-            if routes.route(feed.partition).is_some_and(|route| route.owner.id == node && !route.failed) {
-                one_each.insert(node, feed.clone());
-            } else {
-                feed.check();
-            }
-        }
-        ask_for_events(&front);
-        if now() >= round_at {
-            round_at = now() + CHECK_INTERVAL;
-            one_each.values().for_each(|feed| _ = feed.check());
-            for name in front.waiters.forget_idle() {
-                set_topic(&front, &Topic { kind: Kind::Key, name }, 0, &mut Confirmations::default());
-            }
-        }
-    }
 }
 
 #[cfg(test)]

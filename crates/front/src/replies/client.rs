@@ -15,7 +15,7 @@ const HOARD_BYTES: usize = 64 << 10;
 /// Gives the reply that `ticket` reserved a place for.
 #[inline]
 pub fn answer(front: &Front, connection: &Rc<Connection>, ticket: Ticket, reply: Bytes) {
-    give(front, connection, ticket, Encoded::Whole(reply));
+    give(front, connection, ticket, front.clients.hold(reply));
 }
 
 /// As [`answer`], for a bulk string whose content is sent from where it is.
@@ -55,9 +55,9 @@ pub fn answer_now(front: &Front, connection: &Rc<Connection>, reply: Bytes) {
 #[inline]
 pub fn charge(front: &Front, connection: &Connection, bytes: usize) {
     let clients = &front.clients;
-    clients.buffered_bytes.update(|all| all + bytes - connection.charged.replace(bytes));
+    clients.charged_bytes.update(|all| all + bytes - connection.charged.replace(bytes));
     clients.note_replies(connection);
-    let all = clients.buffered_bytes.get();
+    let all = clients.buffered_bytes();
     if all > clients.most_bytes / 2 && all > most_buffered_bytes(front) {
         shed(front);
     }
@@ -67,7 +67,7 @@ pub fn charge(front: &Front, connection: &Connection, bytes: usize) {
 /// so they would pile up until clients were closed.
 #[inline]
 pub fn lacks_room_for_early(front: &Front, reply_bytes: usize) -> bool {
-    reply_bytes >= HOARD_BYTES && front.clients.buffered_bytes.get() > most_buffered_bytes(front) / 4
+    reply_bytes >= HOARD_BYTES && front.clients.buffered_bytes() > most_buffered_bytes(front) / 4
         || hooks::provoke("front: find no room for an early reply")
 }
 
@@ -87,7 +87,7 @@ fn shed(front: &Front) {
         (bytes >= HOARD_BYTES && (pacing.reading.is_slow() || pacing.sending.is_slow()), bytes)
     });
     // Going well below the limit makes the sort rare.
-    while clients.buffered_bytes.get() > most_buffered_bytes(front) / 8 * 7
+    while clients.buffered_bytes() > most_buffered_bytes(front) / 8 * 7
         && let Some(largest) = connections.pop()
     {
         let bytes = largest.charged.get();

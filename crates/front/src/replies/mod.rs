@@ -11,5 +11,5 @@ pub use client::{answer, answer_now, charge};
 pub use covers::answer_from_cover;
 pub use gets::{settle_gets, spell_out};
 pub use operations::{conclude, not_sent, settle_batch, settle_forwarded};
-pub use refusals::refuse;
+pub use refusals::{bar, refuse};
 pub use timing::note_latency;

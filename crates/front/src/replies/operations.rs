@@ -1,23 +1,27 @@
 //! Taking an operation back from its lane, and giving its answer to whoever waits for it.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_host::hooks;
+use tenure_host::{hooks, now};
 use tenure_orders::news::take_postscript;
-use tenure_orders::{Answer, Answered, Order, Transaction, Work};
+use tenure_orders::{Answer, Answered, Escorted, Order, Transaction, Work};
 use tenure_resp::Reply;
 
 use super::client;
-use super::covers::end_covers;
-use super::refusals::refuse;
+use super::covers::{end_covers, note_long_reads, void_covers};
+use super::refusals::{bar, refuse};
 use super::timing::note_latency;
 use crate::client::{Connection, Ticket};
-use crate::escort::Escort;
+use crate::fate::Fate;
 use crate::operation::{Operation, Origin};
 use crate::state::Front;
+use crate::state::lanes::Way;
 use crate::state::outbox::{Committed, Outgoing};
 
+/// An owner gives a try up after 2.1 s, and a request must be answered within 5 s.
+const LAST_TRY: Duration = Duration::from_millis(2750);
 const OVERTAKEN: Bytes = Bytes::from_static(
     b"-TRYAGAIN the key was written while this write was on a slow way to its owner; nothing was changed\r\n",
 );
@@ -43,9 +47,13 @@ pub fn settle_forwarded(front: &Front, mut answered: Answered<Operation>) {
 
 /// Takes back an operation that was in flight.
 #[inline]
-fn settle(front: &Front, answered: Answered<Operation>) {
+fn settle(front: &Front, mut answered: Answered<Operation>) {
     front.lanes.note_back(answered.ordered.order.partition);
     match answered.answer {
+        Answer::Reply(reply) if answered.ordered.carries_reads() && reply == Escorted::TOO_LONG => {
+            note_long_reads(front, &mut answered.ordered);
+            settle_without_reply(front, answered.ordered, Answer::Returned);
+        }
         Answer::Reply(_) => give(front, answered),
         answer => settle_without_reply(front, answered.ordered, answer),
     }
@@ -58,7 +66,9 @@ fn settle_without_reply(front: &Front, mut operation: Box<Operation>, answer: An
     let last_answer = match answer {
         // `routing::stalls` decides whether it can be read again.
         Answer::Unknown if !operation.order.writes() => {
-            operation.is_in_doubt = true;
+            let was_escorted =
+                operation.is_under_escort() && front.lanes.with(partition, |lane| !lane.way.is(&Way::Here));
+            operation.is_in_doubt = !was_escorted || operation.escort.is_some();
             None
         }
         Answer::Unknown if operation.order.sending.is_some() => {
@@ -71,6 +81,7 @@ fn settle_without_reply(front: &Front, mut operation: Box<Operation>, answer: An
             Some(not_sent(&operation, OVERTAKEN))
         }
         Answer::Overtaken | Answer::Returned => None,
+        Answer::Refused(_) if front.config.is_gateway() && has_another_try(&operation) => None,
         answer => Some(answer),
     };
     if let Some(answer) = last_answer {
@@ -80,9 +91,21 @@ fn settle_without_reply(front: &Front, mut operation: Box<Operation>, answer: An
     hooks::probe("front: work came back");
     if !operation.order.is_repeat() {
         (operation.order.sending, operation.number) = (None, None);
-        operation.void_covers();
+        void_covers(front, &mut operation);
     }
     front.lanes.stall(partition, Some(operation));
+}
+
+/// S44: an owner gives up sooner than a gateway does. The rest of a pipeline that has waited in vain gets one try.
+fn has_another_try(refused: &Operation) -> bool {
+    let began = refused.timing.began();
+    let has_time = !refused.order.is_repeat() && began.elapsed() < LAST_TRY;
+    let Origin::Client(connection, ticket) = &refused.origin else { return has_time };
+    if !has_time {
+        connection.timed_out_at.set(Some(now()));
+    }
+    let has_waited = connection.timed_out_at.get().is_some_and(|at| began < at + LAST_TRY);
+    has_time && !(has_waited && connection.has_requests_after(*ticket))
 }
 
 /// S21: the write keeps its sender and number from now on, wherever it goes.
@@ -113,8 +136,8 @@ pub fn conclude(front: &Front, operation: Box<Operation>, answer: Answer) {
 
 #[inline]
 fn give(front: &Front, mut answered: Answered<Operation>) {
-    if let Some(Escort::Covering(_, covers)) = answered.ordered.escort.take().as_deref() {
-        end_covers(front, covers, &mut answered.answer);
+    if answered.ordered.carries_reads() {
+        end_covers(front, &answered.ordered.take_covers(), &mut answered.answer);
     }
     if is_put_off(front, &answered) {
         return put_off(front, answered.ordered);
@@ -136,7 +159,7 @@ fn give(front: &Front, mut answered: Answered<Operation>) {
             if is_refused {
                 front.counters.refusals.add();
                 reply = refuse(front, connection, order.slot, *ticket, &order.work, reply);
-            } else if is_error && reply.starts_with(b"-UNKNOWN ") {
+            } else if is_error && Fate::of(&reply) >= Fate::Unknown {
                 front.counters.unknown_outcomes.add();
             }
             match long_value {
@@ -152,6 +175,12 @@ fn give(front: &Front, mut answered: Answered<Operation>) {
                 (Answer::Reply(header), Some(value)) => {
                     Answer::Reply([&header[..], &value, Reply::BULK_END].concat().into())
                 }
+                (Answer::Refused(refusal), _) => Answer::Refused(match &awaited.place {
+                    Some((connection, ticket)) => {
+                        bar(front, connection, Some(order.slot), *ticket, true, refusal)
+                    }
+                    None => refusal,
+                }),
                 (answer, _) => answer,
             };
             awaited.answer.set(Some(answer));

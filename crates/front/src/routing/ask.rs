@@ -4,13 +4,14 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tenure_commands::Call;
-use tenure_resp::{Protocol, ReplyParser, Request, Value};
+use tenure_resp::{Limits, ParseError, Protocol, ReplyParser, Request, Value};
 
 use super::submit::submit;
 use crate::client::Connection;
 use crate::latency::Timing;
 use crate::operation::{Awaited, Operation, Origin};
 use crate::state::Front;
+use tenure_orders::wire::REQUEST_LIMITS;
 use tenure_orders::{Answer, Order, Work};
 
 pub const MALFORMED_REPLY: Bytes = Bytes::from_static(b"-ERR the owner's reply is malformed\r\n");
@@ -44,7 +45,15 @@ async fn ask_in(
 
 /// Gives the reply as it is, or the refusal.
 pub async fn ask_as(front: &Rc<Front>, order: Order, client: Option<&Rc<Connection>>) -> Bytes {
-    let awaited = Rc::new(Awaited { client: client.cloned(), ..Awaited::default() });
+    ask_with(front, order, Awaited { client: client.cloned(), ..Awaited::default() }).await
+}
+
+pub async fn ask_with(front: &Rc<Front>, order: Order, awaited: Awaited) -> Bytes {
+    // S57: a script's message was never a client's request, and an owner would not read one of any length.
+    if order.work.request().is_some_and(|it| it.frame().len() > REQUEST_LIMITS.request_bytes as usize) {
+        return front.encode_error(ParseError::TooLarge(Limits::DEFAULT.request_bytes));
+    }
+    let awaited = Rc::new(awaited);
     let answered = awaited.answered.notified();
     submit(
         front,

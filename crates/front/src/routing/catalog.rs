@@ -2,6 +2,9 @@
 //!
 //! S39: a command that depends on the catalog uses a read of its version that began after the command arrived. All that
 //! wait share the next read. A front that needs no catalog never reads it.
+//!
+//! S63: a change applies whole or not at all, and is its client's write. So one that was given up lands on no later one,
+//! even if that found nothing to change.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -9,28 +12,33 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use tenure_commands::{Call, Database};
-use tenure_host::{hooks, spawn};
+use tenure_host::{hooks, next_turn, spawn};
 use tenure_orders::{Step, Transaction, Work};
 use tenure_resp::{Request, Value, key_slot};
+use tenure_scripts::Functions;
 
-use super::{MALFORMED_REPLY, ask};
+use super::{HALF_CLOSE, MALFORMED_REPLY, STALE, ask, ask_for};
+use crate::client::Connection;
 use crate::state::Front;
 use crate::state::catalog::{Catalog, VERSION, version_in};
 
-/// Fields to set, or with `None` to remove.
+/// Fields to set, or else with `None` to remove.
 pub type Changes = Vec<(Bytes, Option<Bytes>)>;
 
-pub fn key() -> Bytes {
-    Database::SYSTEM.stored(b"catalog").into_owned().into()
+/// A field that is written only to stop the changes that are under way.
+const TOUCHED: &[u8] = b"touched";
+
+fn slot() -> u16 {
+    key_slot(&Database::catalog_key())
 }
 
 fn call(command: &str, arguments: &[&[u8]]) -> Call {
-    Call::new(Request::from_arguments(&[&[command.as_bytes(), &key()], arguments].concat()))
+    Call::new(Request::from_arguments(&[&[command.as_bytes(), &Database::catalog_key()], arguments].concat()))
         .expect("it is well formed")
 }
 
 pub async fn run(front: &Rc<Front>, command: &str, arguments: &[&[u8]]) -> Result<Value, Bytes> {
-    ask(front, key_slot(&key()), Work::Call(call(command, arguments))).await
+    ask(front, slot(), Work::Call(call(command, arguments))).await
 }
 
 /// The catalog as it was at some moment after this call.
@@ -66,38 +74,79 @@ async fn read(front: &Rc<Front>) -> Result<Rc<Catalog>, Bytes> {
     let all = run(front, "hgetall", &[]).await?;
     let pairs = all.as_array().ok_or(MALFORMED_REPLY)?.chunks_exact(2);
     let fields = pairs.filter_map(|pair| Some((pair[0].as_bytes()?.clone(), pair[1].as_bytes()?.clone())));
-    Ok(Rc::new(Catalog::new(&BTreeMap::from_iter(fields))))
+    let (fields, mut functions) = (BTreeMap::from_iter(fields), Functions::default());
+    for name in Functions::names_in(&fields) {
+        if functions.take_in(name, &fields, &known.functions) {
+            next_turn().await;
+        }
+    }
+    Ok(Rc::new(Catalog::new(&fields, functions)))
 }
 
-/// Makes the changes that `plan` gives for the catalog as it is then.
+/// Makes the changes that `plan` gives for the catalog as it is then. With no `client`, nobody can give them up.
 pub async fn change(
     front: &Rc<Front>,
+    client: Option<&Rc<Connection>>,
     mut plan: impl FnMut(&Catalog) -> Result<Changes, Bytes>,
 ) -> Result<(), Bytes> {
-    let slot = key_slot(&key());
+    let mut must_touch = client.is_some() && !hooks::sabotaged("S63.unchanged");
     loop {
-        let watched = ask(front, slot, Work::Versions(Box::new(call("watch", &[])))).await?;
+        let watched = ask(front, slot(), Work::Versions(Box::new(call("watch", &[])))).await?;
         let watched = watched
             .as_bytes()
             .and_then(|bytes| bytes.clone().try_get_u128_le().ok())
             .ok_or(MALFORMED_REPLY)?;
-        let catalog = read(front).await?;
-        let mut changes = plan(&catalog)?;
-        if changes.is_empty() {
-            return Ok(());
-        }
-        // It goes on rising even if an older catalog has been restored.
-        let version = front.backend.time_ms().max(catalog.version + 1);
-        changes.push((VERSION.into(), Some(version.to_string().into())));
-        let steps = changes.iter().map(|(field, value)| {
-            Step::Call(
-                value.as_ref().map_or_else(|| call("hdel", &[field]), |value| call("hset", &[field, value])),
-            )
-        });
-        let transaction = Transaction::new(vec![(key(), watched)], steps.collect());
-        if let Some(replies) = ask(front, slot, Work::Transaction(Arc::new(transaction))).await?.as_array() {
-            replies.iter().try_for_each(|reply| reply.as_integer().map(drop)).ok_or(MALFORMED_REPLY)?;
-            return Ok(());
+        let catalog = current(front).await?;
+        let changes = match plan(&catalog) {
+            Ok(changes) if !changes.is_empty() => changes,
+            outcome if !std::mem::take(&mut must_touch) => return outcome.map(drop),
+            _ => {
+                // It watches nothing, or all the clients that load one library as they start would hold each other up.
+                let touch = call("hset", &[TOUCHED, tenure_host::random().to_string().as_bytes()]);
+                write(front, client, Work::Call(touch)).await?;
+                continue;
+            }
+        };
+        let steps = steps_for(&changes, next_version(front, &catalog));
+        let transaction = Transaction::new(vec![(Database::catalog_key(), watched)], steps);
+        if let Some(replies) =
+            write(front, client, Work::Transaction(Arc::new(transaction))).await?.as_array()
+        {
+            return replies.iter().try_for_each(|reply| match reply {
+                Value::Error(text) => Err(front.encode_error(String::from_utf8_lossy(text))),
+                _ => Ok(()),
+            });
         }
     }
+}
+
+/// It goes on rising even if the catalog has been lost.
+pub fn next_version(front: &Front, catalog: &Catalog) -> u64 {
+    front.backend.time_ms().max(catalog.version + 1)
+}
+
+/// A transaction goes on after a command that fails. So one command sets all fields, and only that can be over a limit.
+fn steps_for(changes: &Changes, version: u64) -> Vec<Step> {
+    let version = version.to_string();
+    let (mut set, mut removed) = (vec![VERSION, version.as_bytes()], Vec::new());
+    for (field, value) in changes {
+        match value {
+            Some(value) => set.extend([&field[..], value]),
+            None => removed.push(&field[..]),
+        }
+    }
+    assert!(removed.is_empty() || removed.len() == changes.len(), "S63");
+    let removal = (!removed.is_empty()).then(|| call("hdel", &removed));
+    [call("hset", &set)].into_iter().chain(removal).map(Step::Call).collect()
+}
+
+async fn write(front: &Rc<Front>, client: Option<&Rc<Connection>>, work: Work) -> Result<Value, Bytes> {
+    let Some(client) = client.filter(|_| !hooks::sabotaged("S63.given_up")) else {
+        return ask(front, slot(), work).await;
+    };
+    front.last_writes.vet(client, slot());
+    if client.has_given_up() || client.has_hung_up() && client.latest.get().began().elapsed() >= HALF_CLOSE {
+        return Err(STALE);
+    }
+    ask_for(front, client, slot(), work).await
 }

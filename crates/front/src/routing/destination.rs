@@ -4,7 +4,7 @@ use std::cell::Ref;
 use std::net::IpAddr;
 
 use bytes::Bytes;
-use tenure_host::{host_and_port, now};
+use tenure_host::{hooks, host_and_port, now};
 use tenure_orders::{Node, NodeId, PartitionId, Route, Routes};
 
 use crate::state::Front;
@@ -86,10 +86,10 @@ fn elsewhere<'a>(
     let Some(chosen) = relay_for(relays, slot, client) else {
         return (owner.id != me).then_some(&owner.address);
     };
-    // A client with several addresses could be passed round for ever. So a relay passes clients only to a
+    // S41: a client with several addresses could be passed round for ever. So a relay passes clients only to a
     // relay that is listed after it, which is all that growing and shedding need, and never to the owner.
     let stays = match relays.iter().position(|&relay| relay == me) {
-        Some(mine) if !is_here => chosen <= mine || relays[chosen] == owner.id,
+        Some(mine) if !is_here && !hooks::sabotaged("S41") => chosen <= mine || relays[chosen] == owner.id,
         mine => mine == Some(chosen),
     };
     let address = &routes.node(relays[chosen])?.address;

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use tenure_host::{hooks, sleep, spawn, timeout};
 
 use super::ask::probe;
+use crate::fate::Fate;
 use crate::operation::{Operation, Operations};
 use crate::replies::conclude;
 use crate::state::Front;
@@ -23,9 +24,6 @@ const PROBE_PAUSE: Duration = Duration::from_millis(100);
 const KEYS_PER_PROBE: usize = 128;
 const ENDED: Bytes = Bytes::from_static(
     b"-UNKNOWN the key's owner failed; the request may have been applied, and will not be later\r\n",
-);
-const OPEN: Bytes = Bytes::from_static(
-    b"-UNKNOWN the key's owner is out of reach; the request may have been applied, or may yet be\r\n",
 );
 
 pub async fn answer_doubts(front: Rc<Front>) {
@@ -45,11 +43,16 @@ pub async fn answer_doubts(front: Rc<Front>) {
 async fn answer(front: Rc<Front>, doubts: Operations) {
     hooks::probe("front: an outcome was unknown");
     let oldest = doubts.iter().map(|operation| operation.timing.began().elapsed()).max().unwrap_or_default();
-    let keys = Vec::from_iter(doubts.iter().map(|operation| operation.order.work.key(0).to_vec()));
+    let keys = Vec::from_iter(doubts.iter().map(|operation| match &operation.order.work {
+        work if work.key_count() == 0 => Vec::new(),
+        work => work.key(0).to_vec(),
+    }));
     let (keys, session, slot) =
         (Vec::from_iter(keys.iter().map(Vec::as_slice)), doubts[0].order.session, doubts[0].order.slot);
     let patience = PATIENCE.saturating_sub(oldest).max(LEAST_PATIENCE);
     let has_ended = timeout(patience, probe(&front, session, slot, &keys)).await == Some(Ok(()));
+    let open =
+        || front.encode_error(format_args!("UNKNOWN the key's owner is out of reach; {}", Fate::MAY_YET_BE));
     let mut barred = Vec::new();
     for operation in doubts {
         if let Some(connection) = operation.client()
@@ -58,7 +61,7 @@ async fn answer(front: Rc<Front>, doubts: Operations) {
             connection.refusals.borrow_mut().open_writes += 1;
             barred.push(connection.clone());
         }
-        conclude(&front, operation, Answer::Reply(if has_ended { ENDED } else { OPEN }));
+        conclude(&front, operation, Answer::Reply(if has_ended { ENDED } else { open() }));
     }
     while barred.iter().any(|it| !it.is_closed()) && probe(&front, session, slot, &keys).await.is_err() {
         sleep(PROBE_PAUSE).await;

@@ -18,6 +18,12 @@ pub const STALE: Bytes = Bytes::from_static(
 /// Whether a write's client may have gone on without it. See `serving::waking` too.
 #[inline]
 pub fn is_given_up(front: &Front, write: &Operation) -> bool {
+    if write.was_detained
+        && let Some(client) = write.client()
+    {
+        // S23 counts it as taken only now.
+        front.last_writes.vet(client, write.order.slot);
+    }
     write.serial < front.waking.stale_before.get()
         || write.client().is_some_and(|client| client.has_given_up()) && !hooks::sabotaged("S20")
 }

@@ -9,12 +9,12 @@ use tenure_orders::PartitionId;
 
 use super::destination::{is_expected_soon, moved_to_owner};
 use super::given_up::{STALE, gives_up_waiting};
-use super::submit::{submit, way_for};
+use super::submit::{note_if_passed_on, submit, way_for};
 use crate::client::Port;
 use crate::operation::{Operation, Operations, Origin};
 use crate::replies::{answer_from_cover, conclude, not_sent};
 use crate::state::Front;
-use crate::state::lanes::{Lane, SHORTEST_PAUSE, Stall, Way};
+use crate::state::lanes::{Lane, SHORTEST_PAUSE, Scouts, Stall, Way};
 use tenure_orders::Answer;
 
 /// Long enough for a takeover, and short enough to leave a retry within the promised 5 s. Replies are in order, so a
@@ -22,6 +22,8 @@ use tenure_orders::Answer;
 const HOLD: Duration = Duration::from_secs(3);
 /// From a write's arrival. Its next attempt may take 2 s, and it must then be answered within the 5 s.
 const REPEATING: Duration = Duration::from_millis(2500);
+/// However long a gateway has paused. A store allows for a damaged receipt for twice as long.
+const OLDEST_REPEAT: Duration = Duration::from_secs(60);
 /// While the home is out of reach, the owner's store may hold the request again.
 const HOLD_WITHOUT_HOME: Duration = Duration::from_secs(1);
 /// For this long after a hold in its lane or on its connection has been in vain, a pipelined request is held only if its
@@ -60,6 +62,7 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
         lanes.with(partition, |lane| excuse_slowness(lane, &mut stall.held, now));
     }
     for mut operation in stall.held {
+        note_if_passed_on(front, &operation);
         if let Some(cover) =
             operation.cover().filter(|_| operation.is_in_doubt && is_drained && !hooks::sabotaged("S25"))
         {
@@ -69,9 +72,10 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
         let answer = match operation.is_in_doubt {
             // Only when all is back is it known which of the writes behind it have run.
             true if !is_drained => None,
-            true if !front.config.is_gateway() && is_overtaken(&operation) => Some(Answer::Unknown),
+            true if operation.escort.is_none() && is_overtaken(&operation) => Some(Answer::Unknown),
             _ => {
                 operation.is_in_doubt = false;
+                operation.drop_void_cover();
                 reason_to_give_up(front, &operation, now, is_timed)
                     .map(|refusal| not_sent(&operation, refusal))
             }
@@ -90,7 +94,7 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
         } else {
             // What is in flight may be long reads, which take seconds.
             !lane.closed
-                && !stall.has_scouts
+                && stall.scouts.is_none_or(|scouts| scouts.have_found_the_way(&lane))
                 && way_for(front, partition).is_some_and(|way| way.is(&lane.way))
         };
     if !is_ready {
@@ -128,7 +132,7 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
         hooks::probe("front: scouts went ahead of held work");
         lanes.stall(partition, None);
         lanes.stalls.borrow_mut().entry(partition).and_modify(|stall| {
-            stall.has_scouts = true;
+            stall.scouts = Some(Scouts { count: lanes.with(partition, |lane| lane.in_flight), left_at: now });
             stall.held.extend(rest);
         });
     }
@@ -174,6 +178,9 @@ fn reason_to_give_up(front: &Front, operation: &Operation, now: Instant, is_time
     let timed_out_at = front.lanes.with(partition, |lane| lane.timed_out_at);
     let held = operation.held_since.map_or(Duration::ZERO, |since| now - since);
     let patience = match &operation.origin {
+        _ if operation.order.is_repeat() && operation.timing.began().elapsed() >= OLDEST_REPEAT => {
+            Duration::ZERO
+        }
         _ if operation.order.is_repeat() => REPEATING,
         // A request for a watched slot cannot be tried again, so it gets the full wait.
         Origin::Client(connection, ticket)
@@ -210,7 +217,10 @@ fn is_overtaken(read: &Operation) -> bool {
 }
 
 fn inherited_refusal(operation: &Operation) -> Option<Bytes> {
-    let Origin::Client(connection, ticket) = &operation.origin else { return None };
+    let (connection, ticket) = match &operation.origin {
+        Origin::Client(connection, ticket) => (connection, ticket),
+        Origin::Task(awaited) => awaited.place.as_ref().map(|(connection, ticket)| (connection, ticket))?,
+    };
     connection
         .refusals
         .borrow()

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use tenure_host::latest_reading;
+use tenure_orders::news::Listening;
 use tenure_orders::{Item, PartitionId, Work};
 
 use super::destination::remote_server;
@@ -18,6 +19,7 @@ pub const FULL_BATCH: usize = 32;
 pub fn submit(front: &Front, mut operation: Box<Operation>) {
     let partition = operation.order.partition;
     let way = way_for(front, partition);
+    note_if_passed_on(front, &operation);
     let admitted = front.lanes.with(partition, |lane| {
         operation.order.generation = lane.enter(way.as_ref()?)?;
         way
@@ -31,6 +33,15 @@ pub fn submit(front: &Front, mut operation: Box<Operation>) {
             }
         }
         None => front.lanes.stall(partition, Some(operation)),
+    }
+}
+
+/// A bequest shows nothing of who reaches this node.
+#[inline]
+pub fn note_if_passed_on(front: &Front, Operation { order, .. }: &Operation) {
+    let is_bequest = || matches!(&order.work, Work::Listening(it) if matches!(**it, Listening::Bequest(_)));
+    if !front.placement.is_served_here(order.partition) && !is_bequest() {
+        front.heat.has_passed_on.set(true);
     }
 }
 
@@ -52,7 +63,6 @@ pub fn way_out(front: &Front, partition: PartitionId) -> Option<Way> {
     if front.had_unjudged_pause(latest_reading()) {
         return None;
     }
-    front.heat.has_passed_on.set(true);
     let edition = front.placement.edition.get();
     front.lanes.with(partition, |lane| {
         if lane.edition == edition && matches!(&lane.way, Way::Through(channel) if channel.is_open()) {

@@ -11,7 +11,7 @@ use tenure_host::{Listener, Stream, next_turn, prefetch, sleep, sleep_until, spa
 
 use super::overflow::turn_away;
 use super::{anonymous, backlog, late, overflow, retiring};
-use crate::client::{Connection, Life, Port, Timer};
+use crate::client::{Connection, Port, Timer};
 use crate::commands;
 use crate::state::Front;
 
@@ -40,7 +40,7 @@ pub async fn accept(front: &Rc<Front>, listener: Listener, port: Port) {
                 turn_away(&stream, "-CLUSTERDOWN this node is cut off from the pool; use another\r\n");
                 continue;
             } else if overflow::is_full(front) && !anonymous::make_room(front) {
-                overflow::admit_if_peer(front, &pending_callers, stream);
+                overflow::admit_if_peer(front, &pending_callers, stream, address);
                 continue;
             }
             front.counters.connections.add();
@@ -95,9 +95,5 @@ fn expire(front: &Rc<Front>, connection: &Rc<Connection>, timer: Timer) {
         Timer::HangUp => late::go_on(connection),
         Timer::Backlog => backlog::prevent_deadlock(front, connection),
         Timer::Retirement => retiring::go_on(front, connection),
-        Timer::Linger => {
-            connection.go_to(Life::Ending);
-            front.clients.want_write(connection);
-        }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use tenure_commands::find_command;
+use tenure_commands::{Database, find_command};
 use tenure_host::{Recycled, hooks, latest_reading};
 use tenure_orders::{Get, Item, key_from};
 use tenure_resp::{Reply, key_slot, split_get};
@@ -48,7 +48,7 @@ fn take_run(front: &Front, connection: &Rc<Connection>, most: usize) -> usize {
     let all = input.unparsed().expect("a GET is next");
     let (mut rest, mut last_slot, mut count) = (all, 0, 0);
     for _ in 0..most {
-        let Some((key, after)) = split_get(rest) else { break };
+        let Some((key, after)) = split_get(rest).filter(|(key, _)| Database::is_ordinary(key)) else { break };
         let slot = key_slot(key);
         let partition = front.layout.partition_of(slot);
         let way = if front.placement.is_served_here(partition) {
@@ -58,7 +58,12 @@ fn take_run(front: &Front, connection: &Rc<Connection>, most: usize) -> usize {
             let may_share = (is_alone || output.expected_bytes() > 0) && front.heat.is_hot(slot)
                 || front.heat.is_dominant(slot)
                 || has_relays(front, slot);
-            if is_routed || may_share { None } else { routing::way_out(front, partition) }
+            if is_routed || may_share {
+                None
+            } else {
+                front.heat.has_passed_on.set(true);
+                routing::way_out(front, partition)
+            }
         };
         let entered = way.as_ref().and_then(|way| front.lanes.with(partition, |lane| lane.enter(way)));
         let Some(generation) = entered else { break };

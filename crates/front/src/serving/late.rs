@@ -6,9 +6,8 @@
 
 use std::time::Duration;
 
-use tenure_commands::{Access, Call, ServerCommand};
+use tenure_commands::{Access, Call, Rejection, ServerCommand};
 use tenure_host::{Instant, latest_reading, now};
-use tenure_resp::Request;
 
 use crate::client::{Connection, Intake, Port, Timer};
 use crate::state::Front;
@@ -22,8 +21,14 @@ const SEGMENT_BYTES: u64 = 1200;
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
 
 /// Whether the request that has just been read, or unparked, must wait. If so, it is parked.
+///
+/// S61: a call that was parked must be given as it is. Its keys may have their prefix, which its request does not show.
 #[inline]
-pub(super) fn holds(front: &Front, connection: &Connection, request: &Request) -> bool {
+pub(super) fn holds(
+    front: &Front,
+    connection: &Connection,
+    call: impl FnOnce() -> Result<Call, Rejection>,
+) -> bool {
     let unread_bytes = connection.input.borrow().bytes();
     let has_followers = unread_bytes > 0 || connection.is_readable();
     if !connection.lateness.note_request(latest_reading(), !connection.owes_replies(), has_followers)
@@ -31,14 +36,15 @@ pub(super) fn holds(front: &Front, connection: &Connection, request: &Request) -
     {
         return false;
     }
-    let Some(call) = Call::new(request.clone())
+    let Some(call) = call()
+        .and_then(|call| call.in_database(connection.session.borrow().database))
         .ok()
         .filter(|call| may_write(connection, call) && may_be_overtaken(front, connection, call))
     else {
         return false;
     };
+    let bytes = call.request().frame().len() + unread_bytes + connection.session.borrow().bytes();
     connection.parked.set(Some(Box::new(call)));
-    let bytes = request.frame().len() + unread_bytes + connection.session.borrow().bytes();
     // Meanwhile what follows is read ahead.
     if (bytes as u64) < SEGMENT_BYTES {
         connection.intake.set(Intake::AwaitingHangUp { since: now(), received: None });

@@ -6,6 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use tenure_commands::Call;
 use tenure_host::{TimeSlice, hooks, latest_reading, next_turn, now, prefetch};
 use tenure_orders::OPERATION_BYTES;
 
@@ -119,7 +120,7 @@ fn take_requests(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &Ti
             }
             return taken;
         } else if let Some(call) = connection.parked.take() {
-            if !late::holds(front, connection, call.request()) {
+            if !late::holds(front, connection, || Ok(Call::clone(&call))) {
                 commands::run_parked(front, connection, *call);
             }
             pacing::end_request(connection);
@@ -128,7 +129,7 @@ fn take_requests(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &Ti
         let gets = gets::take(front, connection, REQUESTS_PER_VISIT.saturating_sub(taken));
         if gets == 0 {
             match connection.next_request() {
-                Ok(Some(request)) if late::holds(front, connection, &request) => {}
+                Ok(Some(request)) if late::holds(front, connection, || Call::new(request.clone())) => {}
                 Ok(Some(request)) => commands::dispatch(front, connection, request),
                 Ok(None) => break,
                 Err(error) => commands::reject_malformed(front, connection, error),

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use tenure_host::{Instant, hooks, now, sleep, spawn};
 
-use crate::client::{Connection, LOOK, Life, Quirk, Retirement, Timer};
+use crate::client::{Connection, LINGERING_QUIET, LOOK, Life, Quirk, Retirement, Timer};
+use crate::fate::Fate;
 use crate::routing::probe;
 use crate::state::Front;
 
@@ -24,33 +25,28 @@ const LEAVERS_LONG_QUIET: Duration = Duration::from_secs(3);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(10);
 /// A leaver serves as usual meanwhile.
 const LEAVERS_PATIENCE: Duration = Duration::from_secs(5);
-/// How often it looks whether those have been sent.
-const LAST_REPLIES: Duration = Duration::from_millis(1);
-/// A request that meets a closed socket resets it, and its client may then drop the replies that it has not read...
-const LINGER: Duration = Duration::from_millis(100);
-/// ...but it reads this much in one go.
-const FEW_BYTES: usize = 16 << 10;
+/// For the answers to the last requests.
+const LAST_ANSWERS: Duration = Duration::from_secs(4);
 
-/// Takes no more requests on any connection after `deadline`. It does not wait for clients that read no replies.
+/// Takes no more requests on any connection after `deadline`, and returns when the process may exit. It waits only a few
+/// seconds for clients that read no replies.
 pub async fn retire_all(front: &Rc<Front>, deadline: Instant) {
-    let deadline = deadline.min(now() + LONGEST_PATIENCE + 2 * LINGER);
+    let deadline = deadline.min(now() + LONGEST_PATIENCE + 2 * QUIET_LOOKS * LOOK);
     while front.clients.count() > 0 && now() < deadline {
         front.clients.all().iter().for_each(|connection| connection.retire_within(LEAVERS_PATIENCE));
         sleep(LOOK).await;
     }
     front.clients.all().iter().for_each(|connection| end(front, connection, true));
+    let deadline = now() + LAST_ANSWERS + LINGERING_QUIET;
+    while front.clients.count() + front.clients.lingering.count() > 0 && now() < deadline {
+        sleep(LOOK).await;
+    }
 }
 
 pub(super) fn go_on(front: &Rc<Front>, connection: &Rc<Connection>) {
     match connection.life() {
         Life::Considered(slot) => spawn(consider(front.clone(), connection.clone(), slot)),
         Life::Retiring(retirement) => look_for_end_of_burst(front, connection, retirement),
-        Life::Lingering if connection.owes_replies() => connection.set_timer(Timer::Retirement, LAST_REPLIES),
-        Life::Lingering => {
-            // Whatever the client sends until it learns of the close is dropped.
-            connection.finish_sending();
-            connection.set_timer(Timer::Linger, LINGER)
-        }
         Life::Serving | Life::Ending | Life::Closed => {}
     }
     front.clients.want_write(connection);
@@ -58,7 +54,7 @@ pub(super) fn go_on(front: &Rc<Front>, connection: &Rc<Connection>) {
 
 async fn consider(front: Rc<Front>, connection: Rc<Connection>, slot: u16) {
     let outcome = probe(&front, connection.session_id, slot, &[b""]).await;
-    if !outcome.is_err_and(|error| error.starts_with(b"-TRYAGAIN")) {
+    if !outcome.is_err_and(|error| Fate::of(&error) == Fate::Refused) {
         connection.retire();
     } else if connection.life() == Life::Considered(slot) {
         connection.go_to(Life::Serving);
@@ -67,7 +63,9 @@ async fn consider(front: Rc<Front>, connection: Rc<Connection>, slot: u16) {
 }
 
 fn look_for_end_of_burst(front: &Front, connection: &Rc<Connection>, mut retirement: Retirement) {
-    let Retirement { began, patience, received, quiet_looks, .. } = &mut retirement;
+    let Retirement { began, patience, received, quiet_looks, slack, .. } = &mut retirement;
+    let awaited = connection.output.borrow().first_awaited()..connection.output.borrow().next_ticket();
+    slack.note(awaited.clone());
     let before = std::mem::replace(received, connection.input.borrow().received_bytes());
     let is_quiet = *received == before && connection.is_between_requests() && !connection.is_readable();
     *quiet_looks = if is_quiet { *quiet_looks + 1 } else { 0 };
@@ -75,10 +73,12 @@ fn look_for_end_of_burst(front: &Front, connection: &Rc<Connection>, mut retirem
     let minds_a_close =
         connection.session.borrow().is_in_transaction() || connection.has(Quirk::ResendsWholePipelines);
     let patience = if minds_a_close { LONGEST_PATIENCE } else { *patience };
-    if !is_quiet && began.elapsed() >= patience {
+    if !is_quiet && began.elapsed() >= patience + slack.given {
         return end(front, connection, false);
     }
-    if *quiet_looks == QUIET_LOOKS {
+    // What came between the end and the last answer would be dropped.
+    let awaits_answers = !awaited.is_empty() && began.elapsed() < slack.given;
+    if *quiet_looks >= QUIET_LOOKS && !awaits_answers {
         let may_have_stalled =
             connection.has_long_burst() && connection.latest.get().began().elapsed() < long_quiet;
         if !may_have_stalled || !buy_time(connection) {
@@ -101,10 +101,5 @@ fn end(front: &Front, connection: &Rc<Connection>, is_quiet: bool) {
     let (refused_slots, is_leaving) =
         (connection.refusals.borrow().past_slots().count(), front.leaving.get());
     tracing::debug!(client = %connection.address, refused_slots, is_leaving, is_quiet, "retiring a connection");
-    if is_quiet && connection.output.borrow().bytes() <= FEW_BYTES {
-        connection.input.borrow_mut().drop_all();
-        front.clients.end(connection);
-    } else {
-        connection.cut_short();
-    }
+    front.clients.end(connection);
 }

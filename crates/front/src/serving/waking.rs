@@ -78,7 +78,8 @@ async fn accept_waiting_callers(front: &Front) {
 }
 
 /// A client may have given up although nobody replaced the node. Its hang-up comes behind all that it sent, which is
-/// read ahead meanwhile. One that has sent too much for that is taken to have given up.
+/// read ahead meanwhile. One that has sent too much for that is taken to have given up, except by a gateway, whose
+/// pauses refuse nothing (S44). No socket holds that much, so such a client was still sending after the pause.
 async fn look_for_hang_ups(front: &Rc<Front>) {
     let received = |connections: &[Rc<Connection>]| {
         connections.iter().map(|connection| connection.input.borrow().received_bytes()).sum::<u64>()
@@ -95,8 +96,8 @@ async fn look_for_hang_ups(front: &Rc<Front>) {
         }
         blocked = blocked_connections(front);
     }
-    for connection in blocked.iter().filter(|it| it.input.borrow().bytes() >= READ_AHEAD_BYTES) {
-        disown(connection);
+    if !front.config.is_gateway() {
+        blocked.iter().filter(|it| it.input.borrow().bytes() >= READ_AHEAD_BYTES).for_each(|it| disown(it));
     }
 }
 

@@ -88,10 +88,16 @@ fn write(front: &Rc<Front>, connection: &Rc<Connection>) {
     if is_long {
         now();
     }
-    if outcome.is_err() || connection.is_finished() {
+    if outcome.is_err() {
         clients.close(connection);
         return;
+    } else if connection.is_finished() {
+        if connection.finish_sending() {
+            clients.release(connection);
+        }
+        return;
     }
+    connection.retire_if_worn();
     backlog::check(front, connection);
     charge(front, connection, connection.buffered_bytes());
     let output = connection.output.borrow();

@@ -27,13 +27,13 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub fn new(fields: &BTreeMap<Bytes, Bytes>) -> Catalog {
+    pub fn new(fields: &BTreeMap<Bytes, Bytes>, functions: Functions) -> Catalog {
         Catalog {
             version: version_in(fields.get(VERSION)),
             events: fields.get(EVENTS.as_bytes()).and_then(|text| Events::parse(text)).unwrap_or_default(),
             events_version: version_in(fields.get(EVENTS_VERSION.as_bytes())),
             events_in_force: version_in(fields.get(EVENTS_IN_FORCE.as_bytes())),
-            functions: Functions::stored_in(fields),
+            functions,
         }
     }
 }
@@ -54,6 +54,8 @@ pub struct CatalogCopy {
     /// The version of the setting for events that the owners of all subscribers' topics had in time.
     pub followed_events: Cell<u64>,
     pub has_followed: Signal,
-    /// A bit for each database that this front has noted as used.
+    /// A bit for each numbered database that has been selected here, and for each whose `SELECT` waits no longer.
+    pub selected_databases: Cell<u16>,
     pub noted_databases: Cell<u16>,
+    pub was_noted: Signal,
 }

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use tenure_host::{Signal, TimeSlice};
 use tenure_orders::NodeId;
 
+use super::Front;
 use super::placement::Placement;
 use crate::channel::Channel;
 
@@ -71,6 +72,13 @@ impl Channels {
     /// Lets the node be dialled again.
     pub fn forget(&self, node: NodeId) {
         self.peers.borrow_mut().remove(&node);
+    }
+}
+
+impl Front {
+    /// What owners know it by.
+    pub fn name(&self) -> u128 {
+        self.channels.name
     }
 }
 

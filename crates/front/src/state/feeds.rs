@@ -2,11 +2,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
-use tenure_host::Signal;
+use tenure_host::{Chores, Instant, Signal, now};
 use tenure_orders::news::Topic;
 use tenure_orders::{NodeId, PartitionId};
+
+use super::Front;
 
 pub type Feeds = RefCell<BTreeMap<PartitionId, Rc<Feed>>>;
 
@@ -22,6 +24,7 @@ pub enum State {
 
 #[derive(Default)]
 pub struct Feed {
+    pub front: Weak<Front>,
     pub partition: PartitionId,
     /// Of its latest opening, until that ends. News under another is stale.
     pub id: Cell<Option<u64>>,
@@ -35,17 +38,40 @@ pub struct Feed {
     pub wanted: Cell<u64>,
     /// ...and it has answered for this many, with no gap since.
     pub confirmed: Cell<u64>,
+    /// S75: its partition has yet to answer a read.
+    pub is_doubted: Cell<bool>,
+    /// When its partition was last found out of reach.
+    pub out_of_reach_at: Cell<Instant>,
+    /// S77: awaited keys that the owner had no room for, and is to be offered again.
+    pub refused_keys: RefCell<BTreeSet<Topic>>,
+    /// S94: its messages and gaps that subscribers have yet to be told of.
+    pub chores: Rc<Chores>,
     /// For the task that tunes it.
     pub changed: Signal,
+    /// Also notified of an outage.
     pub has_confirmed: Signal,
 }
 
 impl Feed {
+    pub fn front(&self) -> Rc<Front> {
+        self.front.upgrade().expect("the front's own tasks keep it")
+    }
+
     /// Has the owner asked whether the feed is still open.
     pub fn check(&self) -> u64 {
         self.wanted.update(|wanted| wanted + 1);
         self.changed.notify();
         self.wanted.get()
+    }
+
+    pub fn doubt(&self) {
+        self.is_doubted.set(true);
+        self.check();
+    }
+
+    pub fn note_outage(&self) {
+        self.out_of_reach_at.set(now());
+        self.has_confirmed.notify();
     }
 
     pub fn set(&self, topic: &Topic, clients: u32) -> u64 {

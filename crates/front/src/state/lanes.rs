@@ -21,6 +21,8 @@ use crate::operation::{Operation, Operations};
 
 pub const SHORTEST_PAUSE: Duration = Duration::from_micros(200);
 const LONGEST_PAUSE: Duration = Duration::from_millis(20);
+const SCOUTING: Duration = Duration::from_millis(100);
+
 #[derive(Clone, Default)]
 pub enum Way {
     #[default]
@@ -76,7 +78,25 @@ pub struct Stall {
     pub held: Operations,
     pub not_before: Instant,
     /// What is in flight went ahead, to find out whether the partition is served.
-    pub has_scouts: bool,
+    pub scouts: Option<Scouts>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Scouts {
+    pub count: u32,
+    pub left_at: Instant,
+}
+
+impl Scouts {
+    /// S109, for a lane that is still open. An owner gives back at once what it does not serve. So one that has kept them
+    /// has shown as much as one that has replied, however long they take.
+    pub fn have_found_the_way(self, lane: &Lane) -> bool {
+        let heard_at = match &lane.way {
+            Way::Here => now(),
+            Way::Through(channel) => channel.heard_at.get(),
+        };
+        lane.in_flight < self.count || heard_at >= self.left_at + SCOUTING
+    }
 }
 
 pub struct Lanes {
@@ -136,7 +156,7 @@ impl Lanes {
             began: now(),
             held: Vec::new(),
             not_before: Instant::default(),
-            has_scouts: false,
+            scouts: None,
         });
         if let Some(mut operation) = operation {
             let now = now();

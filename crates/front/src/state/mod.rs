@@ -21,7 +21,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_host::{Instant, Signal, now};
+use tenure_host::{Instant, Signal, TimeSlice, now};
 use tenure_orders::{Layout, Order, Routes, Scratch, Work};
 use tenure_resp::{Protocol, Reply};
 use tenure_users::Denial;
@@ -42,7 +42,7 @@ use self::sweepers::Sweepers;
 use self::waiters::Waiters;
 use self::waking::Waking;
 use crate::backend::Backend;
-use crate::client::{Acquaintances, Clients, Connection};
+use crate::client::{Clients, Connection};
 use crate::config::Config;
 use crate::flight::Flight;
 use crate::heat::Heat;
@@ -73,12 +73,13 @@ pub struct Front {
     pub(crate) catalog: CatalogCopy,
     pub(crate) waking: Waking,
     pub(crate) maps: Maps,
-    pub(crate) acquaintances: Acquaintances,
     pub(crate) sweepers: Sweepers,
     pub heat: Rc<Heat>,
     pub(crate) counters: Counters,
     pub(crate) latencies: Latencies,
     pub(crate) slow_log: SlowLog,
+    /// S91: shared by all long checks of names against users' rules.
+    pub(crate) matching: TimeSlice,
     scratch: Scratch,
 }
 
@@ -106,11 +107,11 @@ impl Front {
             catalog: CatalogCopy::default(),
             waking: Waking::default(),
             maps: Maps::default(),
-            acquaintances: Acquaintances::default(),
             sweepers: Sweepers::default(),
             counters: Counters::default(),
             latencies: Latencies::default(),
             slow_log: SlowLog::new(config.slowlog_threshold),
+            matching: TimeSlice::default(),
             scratch: Scratch::default(),
             config,
             backend,
@@ -138,10 +139,6 @@ impl Front {
 
     pub fn routes_changed(&self) -> &Signal {
         &self.placement.changed
-    }
-
-    pub fn has_clients(&self) -> bool {
-        self.clients.count() > 0
     }
 
     /// How long its clients may go on with their slot maps.

@@ -10,7 +10,7 @@ use tenure_orders::{Layout, PartitionId, Routes};
 
 /// After the plan moves a partition or its relays, requests are forwarded for this long before clients are
 /// redirected. By then every node has the same plan, so a client that refetches the map agrees with us.
-const SETTLING: Duration = Duration::from_millis(100);
+pub const SETTLING: Duration = Duration::from_millis(100);
 
 /// The routes name an heir as soon as the seats do. It serves within this long.
 const LOG_READING: Duration = Duration::from_millis(750);

@@ -9,12 +9,12 @@ use smallvec::SmallVec;
 use tenure_host::hooks;
 
 use super::Storage;
-use super::journal::HEADER_BYTES;
+use super::journal::{HEADER_BYTES, Reach};
 use super::superblock::Boundary;
-use crate::{Area, Disk, Error, Extent};
+use crate::{Disk, Error, Extent};
 
-/// Recovery can tell a damaged batch from a torn one only if another follows it. So when the journal has been
-/// idle this long, an empty one is written.
+/// Without the mark, recovery can tell a damaged batch from a torn one only if another follows it. So when the journal has
+/// been idle this long, an empty one is written.
 const SEAL_AFTER: Duration = Duration::from_millis(100);
 
 impl Storage {
@@ -53,9 +53,8 @@ impl Storage {
     /// Only one batch is ever unsynced. Recovery relies on that to tell damage from a torn write. Returns the
     /// time that the disk took.
     async fn write_batch(&self, disk: &impl Disk) -> Result<Duration, Error> {
-        let position = self.journal_end.get();
-        let (buffer, length) =
-            self.syncing.borrow_mut().seal(self.superblock.borrow().greeting.disk, position);
+        let (identity, position) = (self.superblock.borrow().greeting.disk, self.journal_end.get());
+        let (buffer, length) = self.syncing.borrow_mut().seal(identity, position);
         let has_room = || {
             let superblock = self.superblock.borrow();
             let limit =
@@ -70,7 +69,10 @@ impl Storage {
         let extents: SmallVec<[Extent; 2]> =
             self.superblock.borrow().ring.extents(position..position + length).collect();
         let began = tenure_host::now();
-        disk.write(Area::Journal, &extents, &buffer).await.map_err(Error::Disk)?;
+        // D3: nobody hears of a batch until something outside the journal says that it was synced.
+        disk.commit(&extents, &buffer, Reach::encode(identity, position + length))
+            .await
+            .map_err(Error::Disk)?;
         self.journal_end.set(position + length);
         let time = began.elapsed();
         self.meters.note_commit(length, time);
@@ -80,10 +82,10 @@ impl Storage {
     /// S1: a mutation becomes visible, all at once, only after its sync; and is answered only then. Reads go on
     /// between the slices, and see a prefix of the batch.
     async fn publish(&self, end: u64) {
-        let mut applied_bytes = 0;
-        while !self.apply_slice(&mut applied_bytes) {
+        let (mut applied_bytes, mut work) = (0, self.long_work().keeping_up());
+        while !self.apply_slice(&mut applied_bytes, work.left_bytes) {
             hooks::probe("memory: a batch was applied in slices");
-            tenure_host::next_turn().await;
+            work.next_slice().await;
         }
         let applied_to = self.applied.get().position + applied_bytes as u64;
         assert!(applied_to <= end, "S1: only what is synced becomes visible");
@@ -95,11 +97,11 @@ impl Storage {
     }
 
     /// True once the batch has all been applied.
-    fn apply_slice(&self, applied_bytes: &mut usize) -> bool {
+    fn apply_slice(&self, applied_bytes: &mut usize, slice_bytes: usize) -> bool {
         let (batch, mut image, mut work_bytes) = (self.applying.borrow(), self.image.borrow_mut(), 0);
         let (mut index, body) = (self.index.borrow_mut(), self.applied.get().position + HEADER_BYTES as u64);
         batch.mutations_from(*applied_bytes).all(|mutation| {
-            if work_bytes >= self.slice_bytes() {
+            if work_bytes >= slice_bytes {
                 return false;
             }
             let position = body + *applied_bytes as u64;

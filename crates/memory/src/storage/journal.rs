@@ -17,7 +17,7 @@ use crc_fast::CrcAlgorithm;
 use zerocopy::little_endian::{U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::{BLOCK_BYTES, Extent};
+use crate::{BLOCK_BYTES, Extent, Mark};
 
 pub const HEADER_BYTES: usize = size_of::<Header>();
 pub const MUTATION_HEADER_BYTES: usize = size_of::<MutationHeader>();
@@ -98,6 +98,29 @@ impl Header {
 
     pub fn batch_bytes(&self) -> usize {
         (HEADER_BYTES + self.body_bytes.get() as usize).next_multiple_of(BLOCK_BYTES)
+    }
+}
+
+/// What a [`Mark`] says: that this disk's journal was synced up to `position`.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Reach {
+    checksum: U64,
+    disk: U128,
+    position: U64,
+}
+
+impl Reach {
+    pub fn encode(disk: u128, position: u64) -> Mark {
+        let mut reach = Reach { checksum: 0.into(), disk: disk.into(), position: position.into() };
+        reach.checksum = own_checksum(&reach).into();
+        zerocopy::transmute!(reach)
+    }
+
+    /// `None` if the mark is new or torn, or another disk's.
+    pub fn decode(mark: Mark, disk: u128) -> Option<u64> {
+        let reach: Reach = zerocopy::transmute!(mark);
+        (reach.checksum == own_checksum(&reach) && reach.disk == disk).then(|| reach.position.get())
     }
 }
 

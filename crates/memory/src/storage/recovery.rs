@@ -6,7 +6,7 @@
 //! | no valid copy | anything else | damaged, or foreign |
 //! | valid | holds only another disk's batches | foreign |
 //! | valid | holds nothing of the lap that the superblock records | damaged: wiped, or an old copy |
-//! | valid | valid batches stop, and a later one was begun or recorded | damaged: the one that is missing was synced |
+//! | valid | valid batches stop, and a later one was begun, or the mark or superblock is later | damaged: the one that is missing was synced |
 //! | valid | valid batches stop, and nothing is later | the end, or a torn write that nobody was told of: serve |
 //!
 //! Loading checks the mutations that lie before the tail, as it reads them.
@@ -20,7 +20,7 @@ use tenure_verbs::{Greeting, Point};
 use super::batch::Batch;
 use super::block_map::BlockMap;
 use super::index::Index;
-use super::journal::{HEADER_BYTES, Header, Ring};
+use super::journal::{HEADER_BYTES, Header, Reach, Ring};
 use super::load::Loading;
 use super::replay::Replay;
 use super::superblock::{self, Boundary, INDEXED_VERSION, Superblock};
@@ -60,7 +60,8 @@ pub async fn recover<D: Disk>(disk: &D, size: u64) -> Result<Storage, Error> {
     let (mut index, mut entries) =
         Index::fetch(disk, index_extent(size), superblock.index_pages.clone()).await?;
     let end = scan(&window[lookback..], &superblock, &mut index)?;
-    judge(&window, &superblock, end)?;
+    let marked = Reach::decode(disk.mark().map_err(Error::Disk)?, superblock.greeting.disk);
+    judge(&window, &superblock, marked.filter(|_| !hooks::sabotaged("D3")), end)?;
     let is_torn = Header::decode(&window[lookback + (end.position - superblock.tail.position) as usize..])
         .is_some_and(|header| header.position == end.position);
     drop(window);
@@ -85,7 +86,7 @@ pub async fn recover<D: Disk>(disk: &D, size: u64) -> Result<Storage, Error> {
     if is_torn {
         erase_header(disk, superblock.ring.offset(end.position)).await?;
     }
-    begin_boot(&mut superblock, end);
+    begin_boot(&mut superblock, Greeting::new_boot(disk.identity()), end);
     superblock.store(disk, first_copy).await?;
     let Greeting { disk: identity, boot, .. } = superblock.greeting;
     tracing::info!(disk = %format_args!("{identity:032x}"), boot = %format_args!("{boot:032x}"), synced_count = end.count, "serving");
@@ -158,10 +159,10 @@ fn format(size: u64, journal_bytes: u64, longest_tail: u64) -> Superblock {
     }
 }
 
-fn begin_boot(superblock: &mut Superblock, end: Boundary) {
+fn begin_boot(superblock: &mut Superblock, boot: u128, end: Boundary) {
     superblock.journal_reaches = end.position;
     let greeting = &mut superblock.greeting;
-    (greeting.boot, greeting.synced_count) = (tenure_host::random(), end.count);
+    (greeting.boot, greeting.synced_count) = (boot, end.count);
     if greeting.starts.len() == Greeting::MAX_STARTS {
         greeting.starts.remove(0);
     }
@@ -207,8 +208,8 @@ fn scan(tail: &[u8], superblock: &Superblock, index: &mut Index) -> Result<Bound
     Ok(end)
 }
 
-/// Whether `end` is believable, given the other batches that were read.
-fn judge(window: &[u8], superblock: &Superblock, end: Boundary) -> Result<(), Error> {
+/// Whether `end` is believable, given the other batches that were read, and the mark (D3).
+fn judge(window: &[u8], superblock: &Superblock, marked: Option<u64>, end: Boundary) -> Result<(), Error> {
     let own = headers(window).filter(|header| header.disk == superblock.greeting.disk);
     let newest = own.map(|header| header.position.get()).max();
     // A foreign header among our own proves nothing, since a stored value may look like one.
@@ -218,7 +219,7 @@ fn judge(window: &[u8], superblock: &Superblock, end: Boundary) -> Result<(), Er
     if newest.map_or(0, |newest| newest + superblock.tail_bytes) < superblock.journal_reaches {
         return Err(Error::Damaged("the journal is empty, or older than the image".to_owned()));
     }
-    if newest > Some(end.position) || end.position < superblock.journal_reaches {
+    if newest.max(marked) > Some(end.position) || end.position < superblock.journal_reaches {
         hooks::probe("memory: refused a damaged journal");
         return Err(damaged_journal(end.position, superblock));
     }

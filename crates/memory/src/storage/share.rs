@@ -13,6 +13,10 @@ const LEAST_BYTES: usize = 128 << 10;
 /// Where commits take longer the share grows with them, so that it never holds a connection below this rate.
 const BYTES_PER_MICROSECOND: usize = 512;
 
+pub(super) fn bytes_earned_in(time: Duration) -> usize {
+    time.as_micros() as usize * BYTES_PER_MICROSECOND
+}
+
 /// The open batch's terms.
 #[derive(Clone, Copy, Default)]
 pub struct Allowance {
@@ -23,8 +27,7 @@ pub struct Allowance {
 impl Allowance {
     /// For the batch that opens as a commit begins, if the one before that took `commit_time`.
     pub(super) fn next(self, commit_time: Duration) -> Allowance {
-        let earned_bytes = commit_time.as_micros() as usize * BYTES_PER_MICROSECOND;
-        Allowance { batch: self.batch + 1, earned_bytes }
+        Allowance { batch: self.batch + 1, earned_bytes: bytes_earned_in(commit_time) }
     }
 }
 

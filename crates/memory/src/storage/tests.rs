@@ -260,6 +260,29 @@ fn rot_in_the_journal_or_its_index_is_harmless_or_refused_and_in_one_copy_of_the
 }
 
 #[test]
+fn damage_from_any_answered_batch_to_the_end_of_the_journal_is_refused() {
+    run(async {
+        let (disk, model) = (new_disk(0), Rc::<Model>::default());
+        let write_three = async |storage: &Storage| {
+            for byte in 1..=3 {
+                model.write(storage, 0..9, &[byte; 9]).await;
+                model.answered.until(|| model.unanswered.borrow().is_empty()).await;
+            }
+        };
+        boot(&disk, write_three).await.unwrap();
+        for (batch, filling) in (0..3).flat_map(|batch| [(batch, 0), (batch, b'x')]) {
+            let damaged = FaultyDisk::holding(disk.visible.borrow().clone(), 0);
+            damaged.mark.set(disk.mark.get());
+            damaged.visible.borrow_mut()[Area::Journal as usize][batch * BLOCK_BYTES..].fill(filling);
+            assert!(matches!(boot(&damaged, async |_| ()).await, Err(Error::Damaged(_))), "batch {batch}");
+        }
+        // A loss of power may tear the mark.
+        disk.mark.set([0xff; _]);
+        model.check_all(&disk).await.unwrap();
+    });
+}
+
+#[test]
 fn batches_with_valid_checksums_and_random_bodies_never_panic() {
     run(async {
         let (disk, mut random) = (new_disk(0), ChaCha8Rng::seed_from_u64(2));
@@ -373,5 +396,29 @@ fn a_torn_batch_that_a_start_has_dropped_is_not_completed_by_the_next_one() {
             disk.lifetime.set(usize::MAX);
         }
         model.check_all(&disk).await.unwrap();
+    });
+}
+
+#[test]
+fn long_turns_do_not_hold_a_batch_to_one_slice_each() {
+    run(async {
+        let (disk, model) = (new_disk(0), Rc::<Model>::default());
+        let count_turns = async |storage: &Storage| {
+            read(storage, 0..SIZE).await;
+            let bytes = vec![1; storage.slice_bytes()];
+            for tag in 0..40 {
+                let mutation = Mutation::new(0..bytes.len(), &bytes);
+                model.submit(storage, mutation, None, None, true, tag).await;
+            }
+            let mut turns = 0;
+            while !model.unanswered.borrow().is_empty() {
+                turns += usize::from(storage.synced_count() > 0);
+                std::thread::sleep(Duration::from_millis(2));
+                tenure_host::next_turn().await;
+            }
+            turns
+        };
+        let turns = boot(&disk, count_turns).await.unwrap();
+        assert!(turns <= 10, "40 slices took {turns} turns");
     });
 }

@@ -126,7 +126,7 @@ impl Storage {
     ) -> Result<usize, Error> {
         let piece = Arc::get_mut(buffer).expect("the disk has finished with the last piece");
         let (mut piece, mut work_bytes) = (Piece { buffer: piece, filled: 0, extents: Vec::new() }, 0);
-        let mut work = self.long_work();
+        let mut work = self.long_work().keeping_up();
         while work_bytes + CHUNK_BYTES <= piece.buffer.len()
             && let Some(chunk) = next(work_bytes)
         {

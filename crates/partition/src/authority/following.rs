@@ -6,9 +6,11 @@
 
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use tenure_host::hooks;
+use tenure_pool::{Health, MemberId, Pool};
 
 use super::Recovery;
 use super::quorum::Held;
@@ -17,6 +19,14 @@ use crate::format::seat::Bid;
 use crate::log::{Log, Walk};
 use crate::segments::Segments;
 use crate::{Error, Partition, Site};
+
+/// Several beats. A member that is only slow, or behind a full link, answers something sooner.
+const SILENCE: Duration = Duration::from_millis(150);
+
+fn is_of_no_use(pool: &Pool, member: MemberId) -> bool {
+    let is_silent = || pool.answered_at(member).is_none_or(|then| then.elapsed() >= SILENCE);
+    pool.is_out_of_service(member) || pool.health(member) != Health::Sound && is_silent()
+}
 
 impl Recovery {
     /// Reads on to the end of `root`'s log, through one copy of its open run. It may be dropped at any point.
@@ -34,7 +44,7 @@ impl Recovery {
         }
         // A copy that only lags is kept to, because the other would have to be read from the start.
         let pool = &segments.pool;
-        self.walks.retain(|walk| !pool.is_out_of_service(walk.member));
+        self.walks.retain(|walk| !is_of_no_use(pool, walk.member));
         if self.walks.is_empty() {
             let best = segments.by_preference(self.id, root.run.start).0.member;
             self.walks
@@ -43,7 +53,7 @@ impl Recovery {
         self.walks.sort_by_key(|walk| walk.cursor(segments, &root.run).is_none());
         self.walks.truncate(1);
         let (member, members) = (self.walks[0].member, root.run.start.members());
-        let failure = pool.straggler(&members, |it| it == member && pool.is_out_of_service(it));
+        let failure = pool.straggler(&members, |it| it == member && is_of_no_use(pool, it));
         let walk = &mut self.walks[0];
         match select(pin!(failure), pin!(walk.read(segments))).await {
             Either::Left((member, _)) => return Err(pool.why_unsound(member).into()),

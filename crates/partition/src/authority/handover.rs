@@ -43,6 +43,22 @@ pub struct Offering {
     recovery: Recovery,
 }
 
+/// What a receiver wants of a move that it has begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Intent {
+    Receive,
+    /// M12: the giver may have seen the offer, and accept it yet. So the receiver goes on looking at the seats.
+    Withdraw,
+    /// The giver has failed, and the receiver must be free to take over.
+    Abandon,
+}
+
+impl From<bool> for Intent {
+    fn from(is_wanted: bool) -> Intent {
+        if is_wanted { Intent::Receive } else { Intent::Abandon }
+    }
+}
+
 /// What one receiver asks for, on a majority of the seats.
 pub struct Offer(Vec<(MemberId, Promise)>);
 
@@ -98,11 +114,11 @@ impl Offering {
         self.recovery.bytes_read()
     }
 
-    /// Posts the offer, and waits for the owner to accept it, for as long as it `is_wanted`.
-    pub async fn receive(
+    /// Posts the offer, and waits for the owner to accept it, for as long as that is the `intent`.
+    pub async fn receive<I: Into<Intent>>(
         self,
         deadline: Instant,
-        is_wanted: impl Fn() -> bool,
+        intent: impl Fn() -> I,
     ) -> Result<Rc<Partition>, Error> {
         let Offering { site, bid, mut recovery } = self;
         let (segments, pool, id) = (&*site.segments, &site.segments.pool, recovery.id);
@@ -111,23 +127,28 @@ impl Offering {
         let given_at = Cell::new(None::<Instant>);
         // No giver accepts an offer on less than a majority, and the next attempt offers on all again.
         let standing = Cell::new(seats.len());
-        let is_futile = || now() >= deadline || !is_wanted() || standing.get() < pool.majority();
+        let is_futile = || now() >= deadline || standing.get() < pool.majority();
         let offer_on = async |member| {
             let lease = site.leases.hold(member).await?;
             let promise = Promise { bid, lease: Some(lease.id()) };
             let (old, began) = (read_offer(pool, id, &lease).await?, now());
             let offer = write_offer(pool, id, &lease, &old, promise).await?;
-            let (offered_at, mut last_look_at) = (now(), None);
+            let (offered_at, mut withdrawn_at) = (now(), None);
             loop {
-                if let Some(given_at) = given_at.get() {
-                    last_look_at = Some(given_at + OTHER_PROMISES + 2 * (offered_at - began));
-                } else if last_look_at.is_none() && is_futile() {
+                let intent = if is_futile() { Intent::Abandon } else { intent().into() };
+                if intent != Intent::Receive && given_at.get().or(withdrawn_at).is_none() {
                     hooks::probe("authority: an offer was withdrawn");
                     let began = now();
-                    write_offer(pool, id, &lease, &offer, Promise::default()).await?;
-                    // The giver may have seen the offer, and whatever held up the withdrawal has held it up too.
-                    last_look_at = Some(now() + began.elapsed().min(GIVING));
+                    // If that fails, another offer has taken its place.
+                    _ = write_offer(pool, id, &lease, &offer, Promise::default()).await;
+                    // Whatever held up the withdrawal has held up the giver too.
+                    withdrawn_at = Some(now() + began.elapsed().min(GIVING));
                 }
+                let last_look_at = match given_at.get() {
+                    Some(given_at) => Some(given_at + OTHER_PROMISES + 2 * (offered_at - began)),
+                    None if intent == Intent::Abandon || hooks::sabotaged("M12") => withdrawn_at,
+                    None => withdrawn_at.map(|at| at + GIVING),
+                };
                 let is_last_look = last_look_at.is_some_and(|at| now() >= at);
                 let sighting = Sighting::read(pool, id, member, &lease.link().await?).await?;
                 // Only the giver can have written this bid, and only trusted seats count.
@@ -176,7 +197,7 @@ impl Partition {
     pub async fn await_offer(&self, deadline: Instant) -> Result<Offer, Error> {
         let pool = &self.segments().pool;
         let await_one = async |lease: Rc<Lease>| {
-            let offer = self.await_offer_on(&lease, deadline, || self.is_deposed()).await?;
+            let offer = self.await_offer_on(&lease, deadline).await?;
             Some((lease.member(), offer))
         };
         let mut looks: FuturesUnordered<_> = self.authority.confirmers().into_iter().map(await_one).collect();
@@ -184,26 +205,23 @@ impl Partition {
         while let Some(found) = looks.next().await {
             let Some(found) = found else { continue };
             offers.push(found);
-            let alike: Vec<_> =
-                offers.iter().copied().filter(|(_, offer)| offer.bid == found.1.bid).collect();
-            if alike.len() >= pool.majority() {
-                return Ok(Offer(alike));
+            let is_alike = |(_, offer): &(_, Promise)| offer.bid == found.1.bid;
+            if offers.iter().filter(|it| is_alike(it)).count() >= pool.majority() {
+                // Any seat may fail from now on, so the one whose offer has yet to be seen is given too.
+                offers.extend(timeout(LAST_OFFER, looks.next()).await.flatten().flatten());
+                offers.retain(is_alike);
+                return Ok(Offer(offers));
             }
         }
         Err(if self.is_deposed() { Error::Deposed } else { Error::TimedOut("an offer") })
     }
 
-    async fn await_offer_on(
-        &self,
-        lease: &Lease,
-        deadline: Instant,
-        is_over: impl Fn() -> bool,
-    ) -> Option<Promise> {
+    async fn await_offer_on(&self, lease: &Lease, deadline: Instant) -> Option<Promise> {
         let began = now();
         let is_for_next = |offer: &Promise| {
             offer.bid.epoch == self.epoch() + 1 && offer.lease.is_some_and(|other| other != lease.id())
         };
-        while !is_over() && now() < deadline {
+        while !self.is_deposed() && now() < deadline {
             let offer = decode_offer(&read_offer(&self.segments().pool, self.id, lease).await.ok()?, self.id);
             if let Some(offer) = offer.filter(is_for_next) {
                 return Some(offer);
@@ -226,21 +244,18 @@ impl Partition {
             }
         }
         let (pool, held) = (&self.segments().pool, self.authority.give_up());
-        let last_root = self.authority.own_root();
+        let last_root = self.authority.own_root().filter(|_| !hooks::sabotaged("M3.root"));
         let unowned = Promise { bid: Bid::new(self.epoch() + 1), lease: None };
-        // Any seat may fail from now on, so the one whose offer has yet to be seen is given too.
-        let promise_for = async |lease: &Lease| {
-            let Some(Offer(promises)) = &offer else { return Some(unowned) };
-            if let Some(&(_, promise)) = promises.iter().find(|(on, _)| *on == lease.member()) {
-                return Some(promise);
+        let promise_for = |member| match &offer {
+            Some(Offer(promises)) => {
+                promises.iter().find(|(on, _)| *on == member).map(|&(_, promise)| promise)
             }
-            let late = self.await_offer_on(lease, now() + LAST_OFFER, || false).await;
-            late.filter(|late| late.bid == promises[0].1.bid)
+            None => Some(unowned),
         };
         self.testify().await?;
         let give = async |member| {
             let held = held.iter().find(|held| held.sighting.name.member == member).ok_or(Error::Deposed)?;
-            let promise = promise_for(&held.lease).await.ok_or(Error::TimedOut("an offer"))?;
+            let promise = promise_for(member).ok_or(Error::TimedOut("an offer"))?;
             let link = held.lease.link().await?;
             let mut old = held.sighting.clone();
             // It changes no seat's trust, and nothing unless its own promise still stands there.

@@ -81,9 +81,12 @@ impl Site {
         }
         let may_be_old = pool.seats(id).contains(&lost) || choose(pool, &seen).is_none();
         let epoch = match may_be_old {
-            true => greatest_epoch(&seen).max(least_epoch) + EPOCH_LEAP,
-            false => greatest_epoch(&seen) + 1,
+            true => greatest_epoch(&seen).max(least_epoch).saturating_add(EPOCH_LEAP),
+            false => greatest_epoch(&seen).saturating_add(1),
         };
+        if epoch > SeizedSeats::LAST_EPOCH {
+            return Err(Error::damaged(id, "its epochs have run out. Restore a backup into a new pool"));
+        }
         let bid = Bid { epoch, token: MENDING << 32 | u64::from(tenure_host::random() as u32) };
         let take = |sighting: Sighting| self.take_seat(id, sighting.name.member, bid, Some(sighting));
         let held = try_join_all(seen.into_iter().map(take)).await?;
@@ -97,6 +100,9 @@ impl Site {
 }
 
 impl SeizedSeats {
+    /// The rest are left for changes of owner.
+    pub const LAST_EPOCH: u32 = u32::MAX - (1 << 24);
+
     /// Makes its root the choice of every seat, as no worker may (C4), and returns what an owner starts from.
     pub async fn make_trusted(self, pool: &Pool) -> Result<(Bid, Root, Vec<Held>), Error> {
         let SeizedSeats { id, bid, held, root, .. } = self;

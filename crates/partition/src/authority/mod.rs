@@ -24,10 +24,10 @@ mod takeover;
 mod upkeep;
 mod witnesses;
 
-pub use self::handover::{Offer, Offering};
+pub use self::handover::{Intent, Offer, Offering};
 pub(crate) use self::hearsay::Hearsay;
 pub(crate) use self::held::Authority;
 pub use self::inspect::{SeatState, read_seats};
 pub(crate) use self::mending::SeizedSeats;
-pub(crate) use self::quorum::{Sighting, greatest_root, read_root};
+pub(crate) use self::quorum::{Sighting, can_trust, greatest_epoch, greatest_root, read_root};
 pub(crate) use self::recovery::Recovery;

@@ -148,7 +148,7 @@ pub(crate) fn choose(pool: &Pool, seats: &[impl AsRef<Sighting>]) -> Option<Root
 }
 
 /// Whether a majority of the root's voters are trusted, or one that can vouch for the other (C14).
-fn can_trust(pool: &Pool, root: &Root, seats: &[impl AsRef<Sighting>]) -> bool {
+pub(crate) fn can_trust(pool: &Pool, root: &Root, seats: &[impl AsRef<Sighting>]) -> bool {
     let is_trusted = |name| standing(pool, root, seats, name) == Standing::Trusted;
     let seated = |name| seats.iter().map(AsRef::as_ref).find(|seat| seat.name == name && seat.is_seated());
     let counts = |&name: &SeatName| {
@@ -229,6 +229,10 @@ pub(crate) async fn gather<Visited: AsRef<Sighting>>(
         };
         let is_final = |root: &Root| can_trust(pool, root, &visited) || members[..given].iter().all(is_seen);
         if let Some(root) = choose(pool, &visited).filter(is_final) {
+            // C26: the root may be a clone's, on a member that both pools use.
+            if pool.majority() > 1 && !can_trust(pool, &root, &visited) {
+                pool.insist_on_no_move_of(visited.iter().map(|seat| seat.as_ref().name.member)).await?;
+            }
             return Ok((root, visited));
         }
         for member in named_by(pool, &visited) {

@@ -1,19 +1,23 @@
 //! Rebuilding a partition from its root, for a new owner or for a check.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_cache::Shortcuts;
 use tenure_host::{hooks, timeout};
-use tenure_pool::{Health, Lane, PartitionId};
+use tenure_pool::{Health, Lane, MemberId, PartitionId, Pool};
 
 use super::Authority;
-use super::quorum::{Held, greatest_epoch, read_root};
-use crate::format::root::Root;
+use super::quorum::{Held, can_trust, greatest_epoch, read_root};
+use crate::error::if_readable;
+use crate::format::root::{LogPosition, Root};
 use crate::format::seat::Bid;
 use crate::index::{Checkpoint, Index, Inherited, Tail};
-use crate::log::{Log, LoneBatches, Replay, Settled, Walk, can_settle, longest, read_open_run, settle};
+use crate::log::{
+    Log, LoneBatches, Replay, Settled, Walk, Write, can_settle, longest, read_open_run, settle,
+};
 use crate::segments::Segments;
 use crate::space::Purpose;
 use crate::{Error, Partition, Site};
@@ -131,16 +135,19 @@ impl Recovery {
     ) -> Result<Rc<Partition>, Error> {
         // C18: a repair may have ended on the last owner's word that it writes to a member no more.
         site.segments.pool.hear_of_departures(choice.1.check.departures).await?;
-        let (checkpoint, Settled { replay, cursor, lone }) =
+        let (checkpoint, Settled { replay, cursor, lone, untrusted_end }) =
             Recovery::settle(loaded, &site.segments, id, choice.0, choice.1).await?;
+        let unasked = unasked_members(&site.segments.pool, &choice, untrusted_end);
         let partition = Partition::assemble(site, id, choice, checkpoint, &replay, Log::new(&replay, cursor));
         let first_root = async {
+            if partition.begin_with(lone.as_ref(), unasked).await? {
+                return Ok(());
+            }
             let rank = match lone {
                 None => {
                     let end = cursor.is_none().then_some(replay.position);
                     partition.authority.amend(|root| root.run.end = end)
                 }
-                Some(lone) if partition.append_again(&lone).await? => return Ok(()),
                 Some(lone) => partition.keep_in_place(lone),
             };
             partition.authority.counted(rank).await
@@ -177,27 +184,93 @@ impl Recovery {
             None => Recovery::begin(segments, id, root).await?,
         };
         let settled = match root.run.end {
-            Some(_) => Settled { replay: ended, cursor: None, lone: None },
+            Some(_) => Settled { replay: ended, cursor: None, lone: None, untrusted_end: None },
             None => settle(segments, id, bid.epoch, &root.run, (&ended, walks)).await?,
         };
         Ok((checkpoint, settled))
     }
 }
 
+/// C28: the members that the standing order gave up, and that may know more than the disks which an heir went by. With
+/// each is the end that the heir gives to a run there.
+fn unasked_members(
+    pool: &Pool,
+    (_, root, held): &(Bid, Root, Vec<Held>),
+    untrusted_end: Option<LogPosition>,
+) -> BTreeMap<MemberId, Option<LogPosition>> {
+    let seats = root.seats.members().into_iter().filter(|_| !can_trust(pool, root, held));
+    let copies = untrusted_end.into_iter().flat_map(|end| end.segment.members());
+    let members = seats.map(|member| (member, None)).chain(copies.map(|member| (member, untrusted_end)));
+    members.filter(|&(member, _)| pool.may_return(member) && !hooks::sabotaged("C28")).collect()
+}
+
 impl Partition {
-    /// Makes the batches the start of a new run, under a first root that counts. False, with no root sent, if that
-    /// needs room or time that a takeover must not wait for (S10).
-    async fn append_again(self: &Rc<Self>, lone: &LoneBatches) -> Result<bool, Error> {
-        hooks::probe("authority: an heir appended again what had one copy");
+    /// Appends what an heir owes before it serves. False, with no root sent, if that is nothing or could not be done.
+    async fn begin_with(
+        self: &Rc<Self>,
+        lone: Option<&LoneBatches>,
+        unasked: BTreeMap<MemberId, Option<LogPosition>>,
+    ) -> Result<bool, Error> {
+        let (mut members, mut partings) = (Vec::new(), Vec::new());
+        for (member, end) in unasked {
+            match if_readable(self.parting_from(member, end).await)? {
+                Some(None) => {}
+                Some(Some(parting)) => {
+                    hooks::probe("authority: an heir recorded a parting");
+                    members.push(member);
+                    partings.push(parting);
+                }
+                None => self.leave_alone(member).await?,
+            }
+        }
+        if (lone.is_some() || !partings.is_empty()) && self.append_again(lone, partings).await? {
+            return Ok(true);
+        }
+        for member in members {
+            self.leave_alone(member).await?;
+        }
+        Ok(false)
+    }
+
+    /// C28: with no parting to go by, the member must never erase its disk.
+    async fn leave_alone(&self, member: MemberId) -> Result<(), Error> {
+        let decided = self.segments().pool.leave_alone(member).await;
+        decided.map_err(|_| Error::TimedOut("the memory nodes to agree on a change of members"))?;
+        tracing::warn!(
+            "memory node {member} will not rejoin by itself, since partition {} could not record where its log ended; \
+             empty the node, and run `tenure add-memory`",
+            self.id
+        );
+        Ok(())
+    }
+
+    /// Makes the batches and partings the start of a new run, under a first root that counts. False, with no root sent, if
+    /// that needs room or time that a takeover must not wait for (S10).
+    async fn append_again(
+        self: &Rc<Self>,
+        lone: Option<&LoneBatches>,
+        partings: Vec<Write>,
+    ) -> Result<bool, Error> {
+        let lone_bytes = lone.map_or(0, LoneBatches::bytes);
         let mut appending = pin!(async {
-            let writes = lone.read(self.segments(), self.id).await?;
+            let mut writes = Vec::new();
+            if let Some(lone) = lone {
+                hooks::probe("authority: an heir appended again what had one copy");
+                writes = lone.read(self.segments(), self.id).await?;
+            }
+            // An earlier heir's parting may be among those, and it stands.
+            for parting in partings {
+                if !writes.iter().any(|write| write.hash.is_hidden && write.key == parting.key) {
+                    writes.push(parting);
+                }
+            }
             // Values would not give back what they took of the reserve, which has a segment for each partition.
-            let is_small = lone.bytes() <= self.segments().geometry.segment_bytes / 2;
+            let is_small = lone_bytes <= self.segments().geometry.segment_bytes / 2;
             let is_relief = is_small || writes.iter().all(|write| write.value.is_none());
             let purpose = if is_relief { Purpose::Relief } else { Purpose::Settling };
             self.append_for(purpose, &writes, ROOM_PATIENCE, |_| false).await
         });
-        let is_large = lone.bytes() > LARGE_BATCH;
+        let is_large = lone_bytes > LARGE_BATCH;
         let outcome = match timeout(LARGE_BATCH_PATIENCE, &mut appending).await {
             Some(outcome) => outcome,
             None if is_large && !self.authority.has_own_root() => return Ok(false),
@@ -205,6 +278,7 @@ impl Partition {
         };
         match outcome {
             Err(Error::TimedOut(_)) if is_large || self.site.space.is_any_starved() => Ok(false),
+            Err(Error::Full) if !self.authority.has_own_root() => Ok(false),
             outcome => outcome.map(|()| true),
         }
     }
@@ -231,6 +305,7 @@ impl Partition {
             log: log.into(),
             index: index.into(),
             cleaner: Default::default(),
+            put_off: Default::default(),
             demand: Default::default(),
         })
     }

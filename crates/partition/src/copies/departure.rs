@@ -3,12 +3,13 @@
 
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tenure_host::{hooks, now, sleep, timeout};
-use tenure_pool::{AdminError, Lane, MemberId, PartitionId, Pool, PoolError, Sharing};
+use tenure_host::{now, sleep};
+use tenure_pool::{AdminError, Lane, MemberId, PartitionId, Pool, Sharing};
 
-use super::{RepairError, Wholeness, is_gone, survey};
+use super::partners::insist_on_no_old_partner;
+use super::{RepairError, Wholeness, survey};
 use crate::authority::{Recovery, read_root};
 use crate::check::check_ends;
 use crate::index::Inherited;
@@ -23,13 +24,15 @@ const PARTITIONS_AT_ONCE: usize = 16;
 /// For seats to move after one change of members.
 const SEATS_PATIENCE: Duration = Duration::from_secs(30);
 const SEATS_PAUSE: Duration = Duration::from_millis(250);
-const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Declares the member lost, for good. If an empty disk is served at `address`, or else where the member was, that
 /// takes its place, and this returns true. Otherwise its seats go to other members.
 pub async fn declare_lost(pool: &Pool, member: MemberId, address: Option<&str>) -> Result<bool, RepairError> {
     insist_on_two_copies(pool)?;
-    let check = async || refuse_other_losses(pool, member).await;
+    let check = async || {
+        refuse_other_losses(pool, member).await?;
+        insist_on_no_old_partner(pool, member, &survey(pool).await).await
+    };
     tenure_pool::declare_lost(pool, member, address, check, format_member).await
 }
 
@@ -51,42 +54,6 @@ pub async fn replace_empty_disks(pool: &Pool) -> Result<Vec<MemberId>, RepairErr
         }
     }
     Ok(replaced)
-}
-
-/// Whether the member's own disk answers a read.
-pub(super) async fn answers(pool: &Pool, member: MemberId) -> bool {
-    timeout(ANSWER_PATIENCE, pool.read(member, Lane::Control, 0, 1)).await.is_some_and(|read| read.is_ok())
-}
-
-/// C20: as an operator would for a member that stays away, but only if its owners miss it too, and the rest have room.
-pub(super) async fn give_up_absent(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
-    let failure = pool.failure(member);
-    if failure.as_ref().is_some_and(PoolError::is_damaged_disk) {
-        return Ok(tenure_pool::mend_records(pool, member, format_member).await?);
-    }
-    // With an address it is replaced or left as it is.
-    let is_emptied = failure.is_some_and(|failure| failure.is_empty_disk()) && pool.is_active(member);
-    let address = pool.address(member).filter(|_| is_emptied);
-    let check = async || {
-        if !is_emptied {
-            let members = pool.members();
-            let answered = join_all(members.iter().map(|&member| answers(pool, member))).await;
-            let present =
-                Vec::from_iter(members.into_iter().zip(answered).filter(|(_, it)| *it).map(|(it, _)| it));
-            // An owner calls its check finished only while it reaches all its members, but for those that are refused.
-            let is_heard = !is_gone(pool, member) && survey(pool).await.heard.contains(&member);
-            if present.contains(&member) || is_heard && !hooks::sabotaged("C20.alone") {
-                return Err(RepairError::InReach(member));
-            }
-            let staying = Vec::from_iter(present.into_iter().filter(|&other| pool.is_active(other)));
-            if pool.least_sharing(staying.iter().copied()).is_none_or(|sharing| sharing == Sharing::Host) {
-                return Err(RepairError::OneHostLeft);
-            }
-            insist_on_room(pool, staying).await?;
-        }
-        refuse_other_losses(pool, member).await
-    };
-    tenure_pool::declare_absent(pool, member, address.as_deref(), check, format_member).await.map(drop)
 }
 
 /// Has the owners move everything off a member that is up, after which [`repair`](super::repair) removes it.
@@ -138,9 +105,13 @@ pub async fn drain_together(pool: &Pool, members: &[MemberId]) -> Result<(), Rep
 
 /// False if they are still moving when patience ends.
 async fn await_seats(pool: &Pool) -> bool {
-    let deadline = now() + SEATS_PATIENCE;
+    let mut deadline = None;
     while survey(pool).await.misplaced > 0 {
-        if now() >= deadline {
+        let begin = || {
+            tracing::info!("waiting for seats to move, after an earlier change of memory nodes");
+            now() + SEATS_PATIENCE
+        };
+        if now() >= *deadline.get_or_insert_with(begin) {
             return false;
         }
         sleep(SEATS_PAUSE).await;
@@ -153,7 +124,7 @@ fn insist_on_two_copies(pool: &Pool) -> Result<(), RepairError> {
 }
 
 /// Fails unless every key can do without the member.
-async fn refuse_other_losses(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
+pub(super) async fn refuse_other_losses(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
     let (found, rest) = (survey(pool).await, pool.without(member).map_err(AdminError::from)?);
     let Err((partition, cause)) = try_without(&rest, member, found).await else { return Ok(()) };
     tracing::info!("without memory node {member}: {cause}");
@@ -179,7 +150,10 @@ async fn try_without(rest: &Pool, member: MemberId, found: Wholeness) -> Result<
     cause.map_or(Ok(()), |cause| Err((partition, cause)))
 }
 
-async fn insist_on_room(pool: &Pool, staying: impl IntoIterator<Item = MemberId>) -> Result<(), RepairError> {
+pub(super) async fn insist_on_room(
+    pool: &Pool,
+    staying: impl IntoIterator<Item = MemberId>,
+) -> Result<(), RepairError> {
     let most = (room::room_for_two_copies(pool, staying) as f64 * FULLEST_AFTER_DRAIN) as u64;
     live_bytes_beyond(pool, most).await?.map_or(Ok(()), |live| Err(RepairError::NoRoom { live, most }))
 }

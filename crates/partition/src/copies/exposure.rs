@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use futures_util::future::join;
 use futures_util::{StreamExt, stream};
 use tenure_pool::{MemberId, PartitionId, Pool};
 
@@ -14,11 +15,13 @@ use crate::format::root::Lack;
 use crate::segments::Segments;
 use crate::{Error, Partition, room};
 
-/// Of the room for two copies that the loss of a zone leaves. Beyond it, the cleaner soon falls behind overwrites. With
-/// three equal zones and usual reserves, the pool is then 3.75 times its records.
-const FULLEST_WITHOUT_A_ZONE: f64 = 0.825;
+/// Of the room for two copies that the loss of a zone leaves. Beyond it, the cleaner soon falls behind overwrites. The
+/// manual's rule of 80% stays within it, though that counts neither the reserves nor the rounding of records' lengths.
+const FULLEST_WITHOUT_A_ZONE: f64 = 0.845;
 /// Of more partitions, this many stand for all.
 const SAMPLE: usize = 256;
+/// The whole indices of this many are read.
+const EXACT_SAMPLE: usize = 16;
 const PARTITIONS_AT_ONCE: usize = 64;
 
 impl Partition {
@@ -96,9 +99,17 @@ pub async fn zone_warning(pool: &Pool, found: &Wholeness, used_bytes: u64) -> Op
     } else if used_bytes / 2 <= capacity {
         return None;
     }
-    let segments = Segments::new(pool.clone());
-    let count = async |id| Ok(live_bytes(&segments, id, false).await? as u64);
-    let live = estimate_sum(&Vec::from_iter(0..pool.layout().partitions as PartitionId), count).await;
+    let (segments, all) = (Segments::new(pool.clone()), 0..pool.layout().partitions as PartitionId);
+    let sum = async |partitions: &[PartitionId], is_exact| {
+        estimate_sum(partitions, async |id| Ok(live_bytes(&segments, id, is_exact).await? as u64)).await
+    };
+    let mut live = sum(&Vec::from_iter(all.clone()), false).await;
+    if live > capacity {
+        // That counted what the logs have replaced.
+        let few = Vec::from_iter(all.clone().step_by(all.len().div_ceil(EXACT_SAMPLE)));
+        let (exact, rough) = join(sum(&few, true), sum(&few, false)).await;
+        live -= (rough.saturating_sub(exact) * all.len() as u64 / few.len() as u64).min(live);
+    }
     (live > capacity).then(|| {
         format!(
             "the pool holds {} MiB, and without a zone it could take writes only up to {} MiB; add {} MiB of memory \

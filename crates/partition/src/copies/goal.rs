@@ -31,6 +31,8 @@ pub(super) struct Goal<'a> {
     /// C23: not beside a drain, since more are likely to follow that.
     pub evens_out: bool,
     pub is_evening: Cell<bool>,
+    /// C32: the least and the most that may lack a copy.
+    owed_bytes: Cell<(u64, u64)>,
 }
 
 impl Goal<'_> {
@@ -44,6 +46,7 @@ impl Goal<'_> {
             least_shared: Cell::default(),
             evens_out: pool.leaving().is_empty(),
             is_evening: Cell::default(),
+            owed_bytes: Cell::new((0, u64::MAX)),
         };
         let joins_reading = async || {
             let request = pool.last_reading_request().await;
@@ -78,12 +81,15 @@ impl Goal<'_> {
 
     /// To be called again and again, for as long as owners are to go on.
     pub async fn ask(&self) {
-        self.pool.ask_for_repair(self.request.get(), self.is_evening.get()).await;
+        let (least, most) = self.owed_bytes.get();
+        self.pool.ask_for_repair(self.request.get(), self.is_evening.get(), least..=most).await;
     }
 
     /// How whole the pool is, with the partitions that have yet to be read counted as unchecked.
     pub async fn survey(&self) -> Wholeness {
         let mut wholeness = survey(self.pool).await;
+        let known = wholeness.single_copy_bytes;
+        self.owed_bytes.set((known, if wholeness.unchecked == 0 { known } else { u64::MAX }));
         let (first, last) = (self.request.get(), self.pool.reading_request());
         let is_done =
             |reading| (first..=last.max(first)).take(Reading::KINDS / 2).any(|it| Reading::of(it) == reading);

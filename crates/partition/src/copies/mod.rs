@@ -4,6 +4,7 @@
 //! `survey` finds it. While an operator's `repair` runs, owners also do a `reading` of all their copies, and the segments
 //! that lack one, or have both in one place, are the cleaner's victims. A `caretaker` goes on where the command left off.
 
+mod absence;
 mod caretaker;
 mod check;
 mod departure;
@@ -11,6 +12,8 @@ mod evening;
 mod exposure;
 mod goal;
 mod pace;
+mod parting;
+mod partners;
 mod reading;
 mod repair;
 mod returning;
@@ -29,6 +32,7 @@ pub use self::departure::{
 };
 pub use self::exposure::{capacity_without_a_zone, exposed_bytes, zone_warning};
 pub(crate) use self::pace::{Pace, Service};
+pub use self::partners::give_up_last_writes;
 pub use self::repair::{Progress, RepairError, cancel_repair, repair};
 pub use self::returning::is_dispensable;
 pub use self::survey::{Wholeness, survey};

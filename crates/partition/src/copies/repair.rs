@@ -65,6 +65,12 @@ pub enum RepairError {
     TooFewLeft,
     #[error("some compute node still reaches memory node {0}")]
     InReach(MemberId),
+    #[error(
+        "memory node {old} has come back on an old disk or a copy, so memory node {member} may alone have the last writes \
+         to partition {partition}; nothing was changed. Bring it back, or give those writes up with `tenure accept-loss \
+         --member {old}`"
+    )]
+    OldPartner { member: MemberId, old: MemberId, partition: PartitionId },
     #[error("the memory nodes that answer are all on one host")]
     OneHostLeft,
     #[error("{0}; bring it back, or declare it lost with `tenure repair --lost`")]

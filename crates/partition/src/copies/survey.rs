@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::{join_all, try_join_all};
 use serde::Serialize;
+use tenure_host::hooks;
 use tenure_pool::{MemberId, PartitionId, Pool, PoolError, Sharing};
 use tenure_verbs::Link;
 
-use crate::authority::{Sighting, greatest_root};
-use crate::format::root::{Lack, Reading, Root, SeatName};
+use crate::authority::{Sighting, can_trust, greatest_epoch, greatest_root};
+use crate::format::root::{Lack, Reading, Root, SeatName, Suspension};
 
 const SEATS_AT_ONCE: usize = 1024;
 
@@ -39,7 +40,16 @@ pub struct Wholeness {
     pub(super) users: BTreeMap<MemberId, Vec<PartitionId>>,
     /// The members that some owner reached when it last wrote its root.
     #[serde(skip)]
+    pub(super) last_heard: BTreeSet<MemberId>,
+    /// The same, of the roots that an owner could replace if it missed them.
+    #[serde(skip)]
     pub(super) heard: BTreeSet<MemberId>,
+    /// For a member and another that has restarted, a partition whose heir would have only that one's word without the first.
+    #[serde(skip)]
+    pub(super) doubts: BTreeMap<(MemberId, MemberId), PartitionId>,
+    /// Of those that are short of a seat, the ones that only lack a member to put it on.
+    #[serde(skip)]
+    pub(super) short_of_members: u32,
     /// How many partitions last had both copies of everything read for each request.
     #[serde(skip)]
     pub(super) readings: BTreeMap<Reading, u32>,
@@ -63,9 +73,36 @@ impl Wholeness {
         self.is_whole() && self.misplaced == 0
     }
 
+    /// Whether every seat that has somewhere to be is there, and trusted.
+    pub(super) fn is_seated(&self) -> bool {
+        let excused = if hooks::sabotaged("C24.third") { 0 } else { self.short_of_members };
+        self.misplaced == 0 && self.short_of_seats == excused
+    }
+
     /// Whether any one memory node of a two-copy pool could be stopped or lost now.
     pub fn is_whole(&self) -> bool {
         self.single_copy_bytes == 0 && self.short_of_seats == 0 && self.unchecked == 0
+    }
+
+    fn add_doubts(
+        &mut self,
+        id: PartitionId,
+        root: &Root,
+        untrusted: &[SeatName],
+        boots: &BTreeMap<MemberId, u128>,
+    ) {
+        // C14: no root has counted by a seat since it was firmly suspended.
+        let has_voted = |&name: &SeatName| root.suspension != Some(Suspension { seat: name, is_firm: true });
+        for voter in root.seats.iter().filter(has_voted) {
+            self.doubts.extend(untrusted.iter().map(|other| ((voter.member, other.member), id)));
+        }
+        if let (None, &[first, second]) = (root.run.end, &root.run.start.members()[..]) {
+            for (pair @ (_, other), boot) in
+                [(second, first), (first, second)].into_iter().zip(root.run.boots)
+            {
+                self.doubts.extend((boots.get(&other) != Some(&boot)).then_some((pair, id)));
+            }
+        }
     }
 
     fn add(&mut self, pool: &Pool, id: PartitionId, seats: &[Sighting], boots: &BTreeMap<MemberId, u128>) {
@@ -84,6 +121,13 @@ impl Wholeness {
         if pool.layout().copies == 1 {
             return;
         }
+        let has_no_place = |name: SeatName| {
+            name.is_lost(pool) && pool.seats(id).into_iter().any(|member| pool.is_lost(member))
+        };
+        let untrusted = Vec::from_iter(root.seats.iter().filter(|&name| !is_trusted(name)));
+        self.short_of_members +=
+            u32::from(matches!(untrusted[..], [only] if has_no_place(only)) && root.suspension.is_none());
+        self.add_doubts(id, &root, &untrusted, boots);
         let members = root.seats.members();
         let is_together =
             |at: usize| pool.sharing(&[members[at], members[(at + 1) % members.len()]]) != Sharing::Nothing;
@@ -107,9 +151,12 @@ impl Wholeness {
             // A root does not say which of a member's disks its copies are on.
             None => !boots.contains_key(member) || pool.incarnation(*member) > 0,
         };
+        // Nobody writes a root while too few seats are trusted, or while an heir fails to settle the log.
+        let can_change = can_trust(pool, &root, seats) && greatest_epoch(seats) == root.rank.epoch;
         for &member in &used {
             self.users.entry(member).or_default().push(id);
-            self.heard.extend((root.check.boots != 0).then_some(member));
+            self.last_heard.extend((root.check.boots != 0).then_some(member));
+            self.heard.extend((root.check.boots != 0 && can_change).then_some(member));
             if !is_checked {
                 self.unchecked_on.entry(member).or_default().push(id);
             }

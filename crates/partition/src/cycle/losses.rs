@@ -9,6 +9,7 @@ use crate::format::manifest::KeyCounts;
 use crate::format::page::Entry;
 use crate::format::place::Segment;
 use crate::format::record::{Head, Kind, Record};
+use crate::log::Holes;
 use crate::paged::{Heads, Verified, Verifier};
 use crate::{Error, Partition};
 
@@ -18,6 +19,7 @@ pub(crate) struct Losses {
     pub member: MemberId,
     /// Segments that are no longer the partition's, whatever can still be read in them.
     pub gone: FxHashSet<Segment>,
+    pub holes: Holes,
 }
 
 /// What a record may be of a collection.
@@ -33,6 +35,8 @@ impl Partition {
         let mut readable: Vec<(Entry, _, _)> = Vec::new();
         let mut bytes_by_version = FxHashMap::<u64, usize>::default();
         let (mut heads, mut parts) = (Heads::default(), FxHashMap::default());
+        // The holes before each head, and before each collection's pages unless those differ.
+        let (mut before_head, mut before_pages) = (FxHashMap::default(), FxHashMap::default());
         let mut held = draft.entries.clone();
         held.retain(|entry| !losses.gone.contains(&draft.locate(entry.pointer).segment));
         for entries in held.chunks(RECORDS_AT_ONCE) {
@@ -51,10 +55,13 @@ impl Partition {
                     *bytes_by_version.entry(fragment.version).or_default() += value.len()
                 });
                 readable.push((entry, fragment, head.tally()));
+                let holes = losses.holes.get(&location.segment).copied().unwrap_or(0);
                 if let Some(page) = PageId::of_key(head.key).filter(|_| head.is_hidden) {
                     parts.insert(entry.pointer, Part::Page(page.collection));
+                    before_pages.entry(page.collection).or_insert(Some(holes)).take_if(|it| *it != holes);
                 } else if head.value_kind != 0 {
                     parts.insert(entry.pointer, Part::Head(head.key.into(), head.is_hidden));
+                    before_head.insert((head.key.to_vec(), head.is_hidden), Some(holes));
                 }
             }
         }
@@ -70,7 +77,10 @@ impl Partition {
         let verifier = Verifier { segments: self.segments(), id: self.id, candidates };
         let (mut whole, mut broken) = (FxHashSet::default(), FxHashSet::default());
         for Verified { key, is_hidden, collection, is_whole } in verifier.verify(&heads).await? {
-            _ = if is_whole { whole.insert(collection) } else { broken.insert((key, is_hidden)) };
+            // S82: any page from before a hole may have been replaced in it, which its structure need not show.
+            let key = (key, is_hidden);
+            let spans_hole = before_pages.get(&collection).is_some_and(|&holes| holes != before_head[&key]);
+            _ = if is_whole && !spans_hole { whole.insert(collection) } else { broken.insert(key) };
         }
         // S19: a collection is kept whole or not at all.
         readable.retain(|(entry, ..)| match parts.remove(&entry.pointer) {

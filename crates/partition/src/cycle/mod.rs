@@ -30,7 +30,8 @@ use tenure_pool::MemberId;
 
 use self::allowance::Allowance;
 pub(crate) use self::losses::Losses;
-pub use self::urgency::{MOST_CYCLES, Urgency};
+pub(crate) use self::urgency::MOST_CYCLES;
+pub use self::urgency::Urgency;
 use crate::copies::Checks;
 use crate::format::manifest::Holding;
 use crate::format::place::Segment;
@@ -169,7 +170,8 @@ impl Partition {
             if let Some(losses) = losses {
                 Box::pin(self.drop_losses(&mut draft, losses)).await?;
             }
-            let survivors = self.copy_survivors(&snapshot, &mut draft).await?;
+            let mut promise = None;
+            let survivors = self.copy_survivors(&snapshot, &mut draft, &mut promise).await?;
             copied = survivors.moved.iter().map(|(from, _)| from.length() as u64).sum();
             let garbage_bytes = survivors.garbage_bytes;
             self.publish_checkpoint(&snapshot, draft, survivors).await.inspect(|()| self.repay(garbage_bytes))
@@ -177,6 +179,9 @@ impl Partition {
         self.site.space.cycles.update(|cycles| cycles + 1);
         let outcome = outcome.await;
         self.site.space.cycles.update(|cycles| cycles - 1);
+        let forgo =
+            |some: usize| if outcome == Err(Error::Full) { MOST_CYCLES - 1 } else { some.saturating_sub(1) };
+        self.site.space.cycles_forgone.update(forgo);
         self.segments().counters.time_in_cycles.update(|total| total + began.elapsed());
         if is_repair {
             self.site.repair_pace.note_cycle(began, copied, now());

@@ -8,10 +8,12 @@ use tenure_pool::{Lane, MemberId, Members};
 use super::Snapshot;
 use super::resolve::Draft;
 use super::spool::Spool;
+use crate::expiry::review_at_ms;
 use crate::format::manifest::Holding;
 use crate::format::place::{Place, Pointer, Segment};
 use crate::format::record::{self, Record};
 use crate::segments::Cursor;
+use crate::space::Promise;
 use crate::{Error, Partition};
 
 // Bound the buffers on both sides, and the time for which one read holds up requests. A usual cycle takes one round trip.
@@ -44,6 +46,7 @@ impl Partition {
         &self,
         snapshot: &Snapshot,
         draft: &mut Draft,
+        promise: &mut Option<Promise>,
     ) -> Result<Survivors, Error> {
         let is_sound = |&open: &Cursor| {
             !self.segments().has_restarted(open)
@@ -70,7 +73,7 @@ impl Partition {
         self.cleaner.borrow_mut().left_victims = victims.cut_short;
         self.cleaner.borrow_mut().allowance = victims.allowance;
         if !victims.slots.is_empty() && !is_second_try {
-            self.site.space.note_gain(0);
+            *promise = Some(self.site.space.promise_room());
         }
         if let Some(member) = victims.folded_on {
             return Box::pin(self.fold(draft, &victims, member)).await;
@@ -123,7 +126,12 @@ impl Partition {
             let place = location.place(self.id);
             match Record::decode_indexed(&bytes, place).and_then(|record| Some((record, record.bytes()?))) {
                 Some((record, bytes)) => {
-                    survivors.copy(draft, position, (bytes, place), record.head.deadline_ms);
+                    survivors.copy(
+                        draft,
+                        position,
+                        (bytes, place),
+                        review_at_ms(&record.head, || record.value()),
+                    );
                     let (counters, length) = (&self.segments().counters, bytes.len() as u64);
                     counters.survivor_bytes.update(|total| total + length);
                     if survivors.pair.as_ref().is_some_and(|pair| !location.segment.is_on(pair))
@@ -192,7 +200,7 @@ impl Survivors {
         draft: &mut Draft,
         position: usize,
         (record, place): (&[u8], Place),
-        deadline_ms: Option<u64>,
+        review_at_ms: u64,
     ) {
         let Rows::Whole(slots) = &mut self.rows else { unreachable!("a cycle either folds or copies") };
         let (run, offset, output) = self.spool.place(record.len());
@@ -219,7 +227,7 @@ impl Survivors {
         if age < holding.age(draft.clock) {
             holding.written_at = written_at;
         }
-        holding.review_at_ms.update(|at_ms| at_ms.min(deadline_ms.unwrap_or(u64::MAX)));
+        holding.review_at_ms.update(|at_ms| at_ms.min(review_at_ms));
         draft.entries[position].pointer = to;
         self.moved.push((from, to));
     }

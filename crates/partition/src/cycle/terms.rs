@@ -73,7 +73,8 @@ impl Partition {
             || others
                 .iter()
                 .any(|&other| are_folded && space.is_starved(other) || hooks::provoke("cycle: fold"));
-        let (headroom, is_tight) = (space.headroom(member), space.is_any_tight(&members));
+        let headroom = if space.holds_room() { 0.0 } else { space.headroom(member) };
+        let is_tight = space.is_any_tight(&members);
         (!folds || space.is_fit(member)).then_some(Terms { member, folds, headroom, is_tight, is_starved })
     }
 }

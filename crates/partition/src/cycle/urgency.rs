@@ -19,7 +19,7 @@ const PAUSE_BETWEEN_CLEANINGS: Duration = Duration::from_secs(1);
 /// Above all cleaning, which under load is always due somewhere. Repair's rests leave that its turn.
 const REPAIR: Urgency = Urgency(2.0);
 /// Of one worker at once. Each holds its partition's index and survivors in memory, and takes space before it frees any.
-pub const MOST_CYCLES: usize = 4;
+pub(crate) const MOST_CYCLES: usize = 4;
 
 /// How much a partition needs a cycle. It is due from 1.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]

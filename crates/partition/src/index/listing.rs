@@ -3,7 +3,9 @@
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
+use futures_util::{TryStreamExt, stream};
 use rustc_hash::FxHashSet;
+use tenure_collections::Lifetime;
 use tenure_host::hooks;
 
 use super::Checkpoint;
@@ -13,12 +15,13 @@ use crate::{Error, Partition};
 
 /// Roughly bounds the keys of one listing.
 const LISTED_BYTES: usize = 2 << 20;
+const VALUES_AT_ONCE: usize = 64;
 
 pub struct Listed {
     pub key: Bytes,
     pub kind: u8,
-    /// It may have passed.
-    pub deadline_ms: Option<u64>,
+    /// S48. It may have passed.
+    pub end_ms: Option<u64>,
 }
 
 /// A few of a checkpoint's pages, and the hashes that they decide.
@@ -47,6 +50,19 @@ impl Window {
 impl Partition {
     /// About `count` visible keys whose hashes are at least `from_hash`, and the hash to go on from, if any.
     pub async fn list(&self, from_hash: u32, count: usize) -> Result<(Vec<Listed>, Option<u32>), Error> {
+        let (mut listed, next_hash) = self.list_records(from_hash, count).await?;
+        let unsure =
+            listed.iter_mut().filter(|listed| !Lifetime::ends_with_record(listed.kind, listed.end_ms));
+        let look = async |listed: &mut Listed| {
+            listed.end_ms = self.lifetime_of(&listed.key).await?.end_ms;
+            Ok::<_, Error>(())
+        };
+        stream::iter(unsure.map(Ok)).try_for_each_concurrent(VALUES_AT_ONCE, look).await?;
+        Ok((listed, next_hash))
+    }
+
+    /// With their records' deadlines for their ends.
+    async fn list_records(&self, from_hash: u32, count: usize) -> Result<(Vec<Listed>, Option<u32>), Error> {
         self.despite_cleaning(async || {
             let checkpoint = self.index.borrow().checkpoint.clone();
             let window = Window::new(&checkpoint, from_hash, count);
@@ -66,7 +82,7 @@ impl Partition {
             let listed = visible.map(|(head, _)| Listed {
                 key: Bytes::copy_from_slice(head.key),
                 kind: head.value_kind,
-                deadline_ms: head.deadline_ms,
+                end_ms: head.deadline_ms,
             });
             Ok((listed.collect(), candidates.next_hash))
         })

@@ -386,11 +386,17 @@ impl Partition {
         });
     }
 
-    /// For every moment that passes. An idle log, too, leaves a node that has restarted (C4), and records that its
-    /// last batch is saved, so that no heir copies that again (C6).
+    /// For every moment that passes. An idle log, too, leaves a node that has restarted (C4) or is out of service (C27), and
+    /// records that its last batch is saved, so that no heir copies that again (C6).
     pub(crate) fn tend_log(self: &Rc<Self>) {
         let Some(cursor) = self.open_cursor().filter(|_| !self.log.borrow().is_appending) else { return };
         if self.segments().has_restarted(cursor) && !hooks::sabotaged("C6.boot") {
+            return self.authority.close_run();
+        }
+        // C27: no heir could tell where this run ends, once its other copy had restarted.
+        let (pool, members) = (&self.segments().pool, cursor.segment.members());
+        let has_one_copy_left = members.len() > 1 && members.iter().any(|&it| pool.is_out_of_service(it));
+        if has_one_copy_left && !hooks::sabotaged("C27") {
             return self.authority.close_run();
         }
         let was_quiet = std::mem::replace(&mut self.log.borrow_mut().was_quiet, true);

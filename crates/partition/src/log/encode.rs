@@ -97,7 +97,7 @@ impl Partition {
             step.head.encode(value, Place::new(self.id, at.segment, offset), &mut bytes);
             let pointer = Pointer::new(slot, offset, step.head.record_length(value.len()));
             listings.push(Listing::new(write.hash.filed, pointer, &step.head));
-            earliest_deadline_ms = earliest_deadline_ms.min(step.head.deadline_ms.unwrap_or(u64::MAX));
+            earliest_deadline_ms = earliest_deadline_ms.min(step.review_at_ms(writes));
             pointers.push(pointer);
         }
         // C6: a batch that opens a run is saved by the time that any root names that.
@@ -132,7 +132,7 @@ impl Partition {
                 log.enter(segments.next().expect("a piece for each segment"));
             }
             let review_at_ms = &mut log.chain.open().review_at_ms;
-            *review_at_ms = step.head.deadline_ms.unwrap_or(u64::MAX).min(*review_at_ms);
+            *review_at_ms = step.review_at_ms(writes).min(*review_at_ms);
         }
         let mut pointers = &encoded.pointers[..];
         for records in steps.chunk_by(|left, right| left.write == right.write) {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::Write;
+use crate::expiry::review_at_ms;
 use crate::format::footer::Footer;
 use crate::format::header::HEADER_BYTES;
 use crate::format::record::{Fragment, Head, Kind};
@@ -16,6 +17,13 @@ pub(super) struct Step<'a> {
     pub part: Range<usize>,
     /// The open segment is closed first.
     pub opens_segment: bool,
+}
+
+impl Step<'_> {
+    #[inline]
+    pub fn review_at_ms(&self, writes: &[Write]) -> u64 {
+        review_at_ms(&self.head, || Some(&writes[self.write].value.as_ref()?.bytes))
+    }
 }
 
 /// `offset` and `listed` describe the open segment.

@@ -17,6 +17,7 @@ use std::collections::VecDeque;
 use smallvec::SmallVec;
 
 pub(crate) use lone::LoneBatches;
+pub(crate) use remains::Holes;
 pub(crate) use replay::Replay;
 pub(crate) use settle::{Settled, Walk, can_settle, longest, read_open_run, settle};
 

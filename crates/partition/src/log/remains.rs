@@ -1,5 +1,6 @@
 //! Reading what is left of a damaged log. Only `accept_loss` does this: for anyone else, damage is an error (S5).
 
+use rustc_hash::FxHashMap;
 use tenure_pool::PartitionId;
 
 use super::{Replay, Walk};
@@ -10,6 +11,9 @@ use crate::format::record::Marker;
 use crate::format::root::{LogPosition, Root, Run};
 use crate::segments::Segments;
 
+/// For each segment of a damaged log, how many holes come before it. None comes before a checkpoint's.
+pub(crate) type Holes = FxHashMap<Segment, usize>;
+
 impl Replay {
     /// Reads each run that can be found as far as it is valid, and fences the last if that is open. The result stands
     /// in no run, so a checkpoint of it leaves an empty log.
@@ -18,7 +22,7 @@ impl Replay {
         segments: &Segments,
         (partition, epoch): (PartitionId, u32),
         root: &Root,
-    ) -> Result<Replay, Error> {
+    ) -> Result<(Replay, Holes), Error> {
         // A run in no boot has no trusted copy, so it is only read.
         let unfenced = |start, end| Run { start, boots: [0; 2], end };
         let mut runs = vec![root.run];
@@ -29,15 +33,19 @@ impl Replay {
                 None => unfenced(Segment::new(root.replay.run, root.replay.segment.copies().to_vec()), None),
             });
         }
+        let (mut holes, mut count) = (Holes::default(), 0);
         for run in runs.iter().rev() {
             if run.start.generation != root.replay.run {
                 self.enter_run(run.start);
             }
             self = self.read_run_remains(segments, (partition, epoch), run).await?;
+            self.chain.segments().for_each(|segment| _ = holes.entry(segment).or_insert(count));
+            let is_whole = run.end.is_some_and(|end| end.without_copies() == self.position.without_copies());
+            count += usize::from(!is_whole);
         }
         self.chain.push(Segment::NONE);
         self.position = LogPosition::NOWHERE;
-        Ok(self)
+        Ok((self, holes))
     }
 
     async fn read_run_remains(

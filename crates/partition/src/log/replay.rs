@@ -11,6 +11,7 @@ use tenure_pool::{Lane, MemberId, PartitionId};
 
 use super::Chain;
 use crate::Error;
+use crate::expiry::review_at_ms;
 use crate::format::footer::{Footer, Listing};
 use crate::format::header::HEADER_BYTES;
 use crate::format::opening::{FIRST_BATCH_AT, OPENING_BYTES, Opening};
@@ -237,7 +238,8 @@ impl Replay {
                 let end = offset + record.length();
                 let listing = Listing::new(hash, Pointer::new(0, offset, record.length()), &record.head);
                 stretch.records.push((listing, end as u32));
-                stretch.review_at_ms = record.head.deadline_ms.unwrap_or(u64::MAX).min(stretch.review_at_ms);
+                stretch.review_at_ms =
+                    review_at_ms(&record.head, || record.value()).min(stretch.review_at_ms);
                 stretch.bytes_read += record.length();
                 if limit == Some(end) {
                     stretch.ending = Ending::Limit;

@@ -21,6 +21,7 @@ use super::LoneBatches;
 use super::overlap::MOST_IN_FLIGHT;
 use super::replay::{Closed, Ending, Replay};
 use crate::Error;
+use crate::error::if_readable;
 use crate::format::place::{Location, Place};
 use crate::format::record::{MARKER_BYTES, Marker};
 use crate::format::root::{LogPosition, Run};
@@ -49,6 +50,8 @@ pub(crate) struct Settled {
     pub cursor: Option<Cursor>,
     /// They follow `replay`. No root may end the run without them.
     pub lone: Option<LoneBatches>,
+    /// C28: the end of all that is kept, if no trusted copy showed it.
+    pub untrusted_end: Option<LogPosition>,
 }
 
 impl Walk {
@@ -158,6 +161,31 @@ impl Walk {
             }
         }
     }
+
+    /// C33: for a trusted copy that breaks off. The `sound` one is untrusted and may be short, so it only leads past the
+    /// damage, and this one still says where the run ends. `None` if the damage may hide a later end.
+    async fn fence_beyond_damage(
+        mut self,
+        segments: &Segments,
+        partition: PartitionId,
+        new: Marker,
+        sound: &Walk,
+    ) -> Result<Option<Walk>, Error> {
+        for boundary in (sound.batches().saturating_sub(sound.unsaved_batches())..=sound.batches()).rev() {
+            (self.replay, self.ending) = (sound.replay.clone(), None);
+            self.replay.cut_at(boundary);
+            if if_readable(self.fence(segments, partition, new).await)?.is_some() {
+                return Ok(Some(self));
+            }
+        }
+        // If nothing follows the place of the marker, that itself is damaged, and no append can succeed there.
+        let LogPosition { segment, offset, .. } = sound.replay.position;
+        let (copy, after) =
+            (segment.copy_on(self.member).expect("a run lies on one pair"), offset as usize + MARKER_BYTES);
+        let bytes =
+            segments.read_copy(copy, segment.at(0, segments.geometry.segment_bytes), Lane::Request).await?;
+        Ok(bytes[after..].iter().all(|&byte| byte == 0).then(|| Walk { replay: sound.saved(), ..self }))
+    }
 }
 
 fn cursor_at(position: LogPosition, marker: Marker, run: &Run) -> Cursor {
@@ -236,7 +264,16 @@ pub(crate) async fn settle(
     }
     let marker = Marker::fresh(epoch, 0);
     let fence = async |walk: &mut Walk| walk.fence(segments, partition, marker).await;
-    let (walks, failure) = on_each(segments, walks, fence, |walk| walk.is_restamped).await;
+    let (mut walks, failure) = on_each(segments, walks, fence, |walk| walk.is_restamped).await;
+    if let ([sound], Some(Error::Damaged { .. })) = (&walks[..], &failure)
+        && !sound.is_restamped
+        && !hooks::sabotaged("C33")
+        && sound.marker().is_some()
+    {
+        let damaged = Walk::begin(replay, run).into_iter().find(|walk| walk.member != sound.member);
+        let damaged = damaged.expect("the other copy failed");
+        walks.extend(damaged.fence_beyond_damage(segments, partition, marker, sound).await?);
+    }
 
     let is_all_read = walks.len() == run.start.copies().len();
     let restamped = walks.iter().filter(|walk| walk.is_restamped).count();
@@ -256,7 +293,7 @@ pub(crate) async fn settle(
     if is_all_trusted && is_level {
         hooks::probe("settle: went on in the same run");
         let cursor = cursor_at(source.replay.position, source.marker().expect("it was re-stamped"), run);
-        return Ok(Settled { replay: source.replay, cursor: Some(cursor), lone: None });
+        return Ok(Settled { replay: source.replay, cursor: Some(cursor), lone: None, untrusted_end: None });
     }
 
     let (kept, lone) = if is_all_trusted {
@@ -276,6 +313,8 @@ pub(crate) async fn settle(
     };
     assert!(kept >= common, "C8: no batch that both copies have is cut off");
     let mut replay = source.replay;
+    replay.cut_at(replay.boundaries.len() - 1);
+    let untrusted_end = (restamped == 0).then_some(replay.position);
     replay.cut_at(kept);
-    Ok(Settled { replay, cursor: None, lone: lone.filter(|_| !hooks::sabotaged("C8.again")) })
+    Ok(Settled { replay, cursor: None, lone: lone.filter(|_| !hooks::sabotaged("C8.again")), untrusted_end })
 }

@@ -36,6 +36,8 @@ pub async fn migrate(
     secrets: &Secrets,
     options: &MigrationOptions,
 ) -> Result<Migrated, AdminError> {
+    let declared = options.lost.as_ref().and_then(|(member, address)| address.as_ref().map(|_| *member));
+    Pool::insist_on_one_side_at(addresses, secrets, declared).await?;
     let was_lifted = lift(addresses, secrets).await?;
     let mut is_reseated = false;
     loop {

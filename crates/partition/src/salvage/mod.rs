@@ -11,11 +11,12 @@ use std::rc::Rc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_host::hooks;
-use tenure_pool::{Health, Leases, MemberId, PartitionId, Pool, PoolError};
+use tenure_pool::{Health, Leases, MOST_LOSSES, MemberId, PartitionId, Pool, PoolError};
 
 use self::headers::Claims;
 pub(crate) use self::headers::{has_invalid_header, orphan_invalid};
 pub use self::values::mend_values;
+use crate::authority::SeizedSeats;
 use crate::{Error, Site, check};
 
 const AT_ONCE: usize = 8;
@@ -24,6 +25,7 @@ const ATTEMPTS: usize = 20;
 /// Each loss makes epochs leap, and a later loss may leave no trace of that but the member's incarnation. An owner from
 /// between the two would then outrank this command. There is room for over a hundred leaps, by attempts and reruns.
 const EPOCHS_PER_LOSS: u32 = 1 << 23;
+const _: () = assert!(MOST_LOSSES * EPOCHS_PER_LOSS < SeizedSeats::LAST_EPOCH);
 
 /// Whether the member has damage, or lacks something that a partition points at and that has no other copy.
 pub async fn lacks_data(pool: &Pool, member: MemberId) -> Result<bool, Error> {
@@ -62,8 +64,8 @@ pub async fn accept_loss(pool: &Pool, lost: MemberId) -> Result<(), Error> {
 
 async fn persist(site: &Rc<Site>, id: PartitionId, lost: MemberId, claims: &Claims) -> Result<(), Error> {
     let mut failure = Error::TimedOut("compute nodes to leave a partition alone");
-    let earlier_losses = site.segments.pool.incarnation(lost).min(u32::MAX / EPOCHS_PER_LOSS - 1);
-    let least_epoch = claims.highest_epoch.max(earlier_losses * EPOCHS_PER_LOSS);
+    let earlier_losses = site.segments.pool.incarnation(lost);
+    let least_epoch = claims.highest_epoch.max(earlier_losses.saturating_mul(EPOCHS_PER_LOSS));
     for _ in 0..ATTEMPTS {
         match site
             .mend(id, (lost, least_epoch), async |held| site.keep_what_is_left(id, held, lost, claims).await)

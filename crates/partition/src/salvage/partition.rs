@@ -38,7 +38,7 @@ impl Site {
         let empty = || Checkpoint::new(id, Manifest::default(), Vec::new(), Vec::new());
         let checkpoint = if_readable(loaded)?.unwrap_or_else(empty);
         let replay = Replay::new(id, root.replay, checkpoint.manifest.clock);
-        let replay = replay.read_remains(segments, (id, epoch), &root).await?;
+        let (replay, holes) = replay.read_remains(segments, (id, epoch), &root).await?;
         let needed: FxHashSet<Segment> =
             checkpoint.segments_and_binders().chain(replay.chain.segments()).collect();
         let has_lost_copy = needed.iter().any(|segment| segment.copy_on(lost).is_some());
@@ -55,7 +55,7 @@ impl Site {
         // the partition must not be swept: what it seems to do without may be in use (S8).
         let partition =
             Partition::assemble(self, id, (bid, root, held), checkpoint, &replay, Log::new(&replay, None));
-        let (losses, deadline) = (Losses { member: lost, gone }, now() + SPACE_PATIENCE);
+        let (losses, deadline) = (Losses { member: lost, gone, holes }, now() + SPACE_PATIENCE);
         loop {
             match partition.cycle_after_loss(Some(&losses)).await {
                 // S10: in a full pool, the partitions' cycles take turns at the reserve.

@@ -50,11 +50,13 @@ impl Space {
         let (free_share, factor) = self.free_share_now(member);
         // Cycles that are under way have yet to claim their room, and if this worker has many, so have the others.
         let factor = if self.cycles.get() < MOST_CYCLES { factor } else { 1.0 };
-        free_share * factor < TIGHT_HEADROOM || self.knowledge(member).was_just_exhausted()
+        free_share * factor < TIGHT_HEADROOM
+            || self.knowledge(member).was_just_exhausted()
+            || self.holds_room()
     }
 
     /// With the factor that makes it headroom.
-    fn free_share_now(&self, member: MemberId) -> (f32, f32) {
+    pub(super) fn free_share_now(&self, member: MemberId) -> (f32, f32) {
         let knowledge = self.knowledge(member);
         let (segments, drift) = (knowledge.segments.max(1) as f32, &knowledge.drift);
         // A worker with one busy partition is no measure of the others.

@@ -11,6 +11,7 @@ mod demand;
 mod free;
 mod headers;
 mod headroom;
+mod owed;
 mod pairs;
 mod reserve;
 mod shares;
@@ -37,8 +38,8 @@ pub use self::headers::used_segments;
 pub(crate) use self::reserve::quota;
 use self::shedding::Shedding;
 use self::survey::Knowledge;
-pub(crate) use self::throttle::Purpose;
 use self::throttle::Throttle;
+pub(crate) use self::throttle::{Promise, Purpose};
 use crate::Partition;
 use crate::segments::Segments;
 
@@ -56,8 +57,11 @@ pub(crate) struct Space {
     balance: Balance,
     throttle: Throttle,
     shedding: Shedding,
+    density: owed::Density,
     /// Those that are under way.
     pub cycles: Cell<usize>,
+    /// By how many those are to stay below the most, since one found no room.
+    pub cycles_forgone: Cell<usize>,
     full: Cell<bool>,
     /// From when cleaning leaves no room for copies in different zones, until some is seen again.
     are_zones_full: Cell<bool>,
@@ -74,7 +78,9 @@ impl Space {
             balance: Balance::default(),
             throttle: Throttle::default(),
             shedding: Shedding::default(),
+            density: Default::default(),
             cycles: Cell::new(0),
+            cycles_forgone: Cell::default(),
             full: Cell::new(false),
             are_zones_full: Cell::new(false),
             unreached: RefCell::default(),

@@ -37,7 +37,7 @@ impl Space {
         let is_late = if is_relapse {
             waited >= LATER_PATIENCE
         } else {
-            waited >= FIRST_PATIENCE && self.has_gained_within(waited)
+            waited >= FIRST_PATIENCE && self.has_cleaned_within(waited)
         };
         is_late && count <= USUAL_SEGMENTS && self.is_any_tight(pair) && self.live_share() > OVERFULL
     }
@@ -50,16 +50,17 @@ impl Space {
         Error::Full
     }
 
-    /// Of the members that this worker's partitions use. Other workers' segments there are taken to be as full as its own,
-    /// since all clean to the same bar.
-    fn live_share(&self) -> f32 {
+    /// The live bytes that some of this worker's partitions have on each usable member, and how many segments hold them.
+    pub(super) fn sample_holdings(&self, live_in_log_segment: u32) -> (FxHashMap<MemberId, u64>, usize) {
         let (fenced, mut live_bytes, mut held) =
             (self.fenced.borrow(), FxHashMap::<_, u64>::default(), FxHashSet::default());
         let sample = fenced.values().step_by(fenced.len().div_ceil(SAMPLED_PARTITIONS).max(1));
         for partition in sample.filter_map(Weak::upgrade) {
             let (index, log) = (partition.index.borrow(), partition.log.borrow());
             let rows = index.checkpoint.manifest.table.iter().map(|row| (row.segment, row.live_bytes));
-            for (segment, live) in rows.chain(log.chain.segments().map(|segment| (segment, 0))) {
+            for (segment, live) in
+                rows.chain(log.chain.segments().map(|segment| (segment, live_in_log_segment)))
+            {
                 for copy in segment.copies() {
                     held.insert(copy.holder());
                     *live_bytes.entry(copy.member).or_default() += u64::from(live);
@@ -68,6 +69,13 @@ impl Space {
         }
         live_bytes.retain(|&member, _| self.is_usable(member));
         let segments = held.iter().filter(|copy| live_bytes.contains_key(&copy.member)).count().max(1);
+        (live_bytes, segments)
+    }
+
+    /// Of the members that this worker's partitions use. Other workers' segments there are taken to be as full as its own,
+    /// since all clean to the same bar.
+    fn live_share(&self) -> f32 {
+        let (live_bytes, segments) = self.sample_holdings(0);
         let in_use = |member| {
             1.0 - self.free_share(member)
                 - self.quota(member).total as f32 / self.segments.pool.segment_count(member) as f32

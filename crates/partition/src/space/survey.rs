@@ -151,6 +151,7 @@ impl Space {
             self.is_usable(member) && self.knowledge(member).candidates.borrow().len() > 0
         };
         if self.is_full()
+            && !self.holds_room()
             && self.segments.pool.members().into_iter().filter(has_room).count() >= self.copies()
         {
             self.full.set(false);

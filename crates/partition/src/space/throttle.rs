@@ -23,6 +23,8 @@ const GAIN_PER_CREDIT: usize = 2;
 const MOST_CREDIT: usize = 128;
 /// Cleaning that has gained nothing for this long is not waited for.
 const STALE_GAIN: Duration = Duration::from_millis(300);
+/// Unless a cycle has victims. Cycles are slow just when disks or cores are, and puts would then take their room.
+const STALE_PROMISE: Duration = Duration::from_secs(3);
 /// Puts this near their deadline take a segment from any memory node.
 const LAST_RESORT: Duration = Duration::from_millis(700);
 /// The pool is called full when a [`Shortage`] has lasted this long. Until then another worker's cleaning may end it.
@@ -58,6 +60,10 @@ pub(super) struct Throttle {
     credit: Cell<usize>,
     gained: Signal,
     gained_at: Cell<Option<Instant>>,
+    /// How many [`Promise`]s there are.
+    promises: Cell<usize>,
+    /// When the last one ended.
+    cleaned_at: Cell<Option<Instant>>,
     shortage: Cell<Option<Shortage>>,
     /// When a shortage was last found to be [`LASTING`].
     lasted_at: Cell<Option<Instant>>,
@@ -90,7 +96,23 @@ impl Throttle {
     }
 }
 
+/// Held by a cycle that is about to free more than it takes.
+pub(crate) struct Promise(Rc<Space>);
+
+impl Drop for Promise {
+    fn drop(&mut self) {
+        self.0.throttle.promises.update(|count| count - 1);
+        self.0.throttle.cleaned_at.set(Some(now()));
+    }
+}
+
 impl Space {
+    pub fn promise_room(self: &Rc<Self>) -> Promise {
+        self.throttle.promises.update(|count| count + 1);
+        self.note_gain(0);
+        Promise(self.clone())
+    }
+
     pub fn is_any_tight(&self, members: &[MemberId]) -> bool {
         members.iter().any(|&member| self.is_tight(member))
     }
@@ -121,11 +143,20 @@ impl Space {
     /// A batch of puts has `gained` some of the segments that it `wanted`. Fails if it should give up.
     pub fn note_claim(&self, wanted: usize, gained: usize) -> Result<(), Error> {
         self.throttle.note_claim(wanted, gained);
-        if self.throttle.shortage().is_some_and(|shortage| self.note_fruitless_wait(shortage.began.elapsed()))
+        let is_held = self.holds_room();
+        if !is_held
+            && self
+                .throttle
+                .shortage()
+                .is_some_and(|shortage| self.note_fruitless_wait(shortage.began.elapsed()))
         {
             return Ok(());
         }
-        if gained == 0 && self.throttle.is_hopeless(self.has_ailing_member()) && self.is_any_starved() {
+        if gained == 0
+            && !self.cleaning_pays()
+            && self.throttle.is_hopeless(self.has_ailing_member())
+            && (is_held || self.is_any_starved())
+        {
             return Err(self.refuse_puts());
         }
         Ok(())
@@ -149,16 +180,22 @@ impl Space {
     }
 
     fn cleaning_pays(&self) -> bool {
-        self.has_gained_within(STALE_GAIN)
+        self.has_gained_within(if self.throttle.promises.get() > 0 { STALE_PROMISE } else { STALE_GAIN })
     }
 
-    pub(super) fn has_gained_within(&self, time: Duration) -> bool {
+    /// By copying out of victims. Any cycle may free a segment or two.
+    pub(super) fn has_cleaned_within(&self, time: Duration) -> bool {
+        self.has_gained_within(time)
+            && self.throttle.cleaned_at.get().is_some_and(|then| then.elapsed() < time)
+    }
+
+    fn has_gained_within(&self, time: Duration) -> bool {
         self.throttle.gained_at.get().is_some_and(|then| then.elapsed() < time)
     }
 
     /// How many of `count` segments puts may have now.
     fn ration(&self, pair: &[MemberId], count: usize) -> usize {
-        match self.cleaning_pays() && self.is_any_tight(pair) {
+        match self.cleaning_pays() && self.is_any_tight(pair) || self.holds_room() {
             true => count.min(self.throttle.credit.get()),
             false => {
                 self.throttle.credit.set(0);
@@ -322,6 +359,20 @@ mod tests {
             assert_eq!(late().await, Some(Error::SLOW_POOL));
             space.knowledge(member).exhausted_at.set(Some(now()));
             assert_eq!(late().await, Some(Error::NO_ROOM));
+        });
+    }
+
+    #[test]
+    fn a_slow_cycle_keeps_its_room_from_puts_and_is_no_full_pool() {
+        with_space(async |space, member| {
+            let (began, promise) = (now(), space.promise_room());
+            sleep(HOPELESS).await;
+            space.throttle.shortage.set(Some(Shortage { began, last_met: now() }));
+            space.knowledge(member).exhausted_at.set(Some(now() + STALE_PROMISE));
+            let verdicts = (space.ration(&[member], 3), space.note_claim(1, 0));
+            assert!(verdicts == (0, Ok(())) || began.elapsed() >= STALE_PROMISE, "{verdicts:?}");
+            drop(promise);
+            assert_eq!((space.ration(&[member], 3), space.note_claim(1, 0)), (3, Err(Error::Full)));
         });
     }
 

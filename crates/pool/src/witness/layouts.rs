@@ -35,7 +35,7 @@ pub(crate) struct Belief {
     /// Operators' commands answer no client, and must reach a disk whose fellows are down.
     pub is_for_serving: Cell<bool>,
     /// Why the handle is of no more use.
-    reason: OnceCell<Arc<str>>,
+    reason: OnceCell<PoolError>,
     superseded: Signal,
 }
 
@@ -48,11 +48,15 @@ impl Pool {
     }
 
     pub fn insist_on_not_superseded(&self) -> Result<(), PoolError> {
-        self.0.belief.reason.get().map_or(Ok(()), |reason| Err(PoolError::Misconfigured(reason.clone())))
+        self.0.belief.reason.get().map_or(Ok(()), |reason| Err(reason.clone()))
+    }
+
+    pub(crate) fn supersede(&self, reason: Arc<str>) {
+        self.stop(PoolError::Misconfigured(reason));
     }
 
     /// Closes every link, for good.
-    pub(crate) fn supersede(&self, reason: Arc<str>) {
+    pub fn stop(&self, reason: PoolError) {
         self.0.belief.reason.get_or_init(|| reason);
         self.0.belief.superseded.notify();
         for member in self.0.members.borrow().values() {
@@ -63,7 +67,8 @@ impl Pool {
 
     /// It is no refusal, since nothing is wrong with the member.
     pub(crate) fn insist_on_use_of(&self, member: &Member) -> Result<(), PoolError> {
-        self.0.belief.reason.get().map_or(Ok(()), |reason| Err(member.unreachable(reason)))
+        let reason = self.0.belief.reason.get().or_else(|| self.0.fork_news.get()?.get());
+        reason.map_or(Ok(()), |reason| Err(member.unreachable(reason)))
     }
 
     /// Fails if `record` is a superblock from the other side of a migration, or if a later one has ever been seen.

@@ -155,6 +155,13 @@ impl Pool {
         members.values().filter_map(|member| Some((member.id, member.witnessed()?.end()))).collect()
     }
 
+    /// C34: a command that only looks at a twin must not make it the member.
+    fn witnessed_in_place(&self) -> Points {
+        let mut seen = self.witnessed();
+        seen.retain(|&id, _| self.member(id).is_ok_and(|member| !self.is_stray(&member)));
+        seen
+    }
+
     async fn read_notes(&self, keeper: &Member, link: &Link) -> Option<Vec<(Rc<Member>, Bytes)>> {
         let members: Vec<Rc<Member>> = self.0.members.borrow().values().cloned().collect();
         let length = (u32::from(members.last()?.id.0) + 1) * NOTE_BYTES;
@@ -229,14 +236,14 @@ pub(crate) fn doubt_if_contradicted(member: &Member, note: Point) {
 pub(crate) async fn keep_notes(weak: WeakPool, keeper: MemberId) {
     let mut own = Points::new();
     while let Some((mut seen, urgent)) =
-        weak.upgrade().map(|pool| (pool.witnessed(), pool.0.urgent_news.clone()))
+        weak.upgrade().map(|pool| (pool.witnessed_in_place(), pool.0.urgent_news.clone()))
     {
         let range = BYSTANDER_INTERVAL_MS;
         let bystander_interval = Duration::from_millis(range.start + random_below(range.end - range.start));
         let interval = if own.is_empty() { bystander_interval } else { WRITER_INTERVAL };
         let is_urgent = timeout(interval, urgent.notified()).await.is_some();
         let Some(pool) = weak.upgrade() else { return };
-        let latest = pool.witnessed();
+        let latest = pool.witnessed_in_place();
         let has_news = pool.has_news_for(keeper, if is_urgent || !own.is_empty() { &latest } else { &seen });
         if is_urgent {
             seen = latest;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tenure_host::{Listener, now, sleep, spawn, timeout};
 use tenure_memory::testing::reserve_port;
-use tenure_memory::{Area, Disk, Extent, Pages, image_area_bytes, pieces, serve};
+use tenure_memory::{Area, Disk, Extent, Mark, Pages, image_area_bytes, pieces, serve};
 use tenure_pool::{Health, MemberId, Pool, init};
 use tenure_verbs::Secrets;
 
@@ -53,6 +53,14 @@ impl Disk for ScriptedDisk {
             sleep(Duration::from_millis(millis.unwrap_or(0))).await;
         }
         Ok(())
+    }
+
+    async fn commit(&self, extents: &[Extent], buffer: &Arc<Pages>, _: Mark) -> io::Result<()> {
+        self.write(Area::Journal, extents, buffer).await
+    }
+
+    fn mark(&self) -> io::Result<Mark> {
+        Ok(Mark::default())
     }
 
     async fn lengthen_image(&self, _: u64) -> io::Result<()> {

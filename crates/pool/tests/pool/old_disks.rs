@@ -1,14 +1,18 @@
-//! S15.
+//! S15 and C40.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use tempfile::TempDir;
 use tenure_host::timeout;
-use tenure_pool::{AdminError, Lane, Leases, MemberId, Pool, Refusal, accept_loss};
+use tenure_pool::{
+    AdminError, Lane, Leases, MOST_LOSSES, MemberId, Options, Pool, Refusal, accept_loss, checksum, init,
+};
+use tenure_verbs::Secrets;
 
 use crate::support::{
-    copy_disk, eventually, format, initialised, open, replace_disk, run, verdict, word, write,
+    addresses, copy_disk, eventually, format, initialised, open, options, replace_disk, run, start, verdict,
+    word, write,
 };
 
 const VICTIM: MemberId = MemberId(1);
@@ -259,5 +263,44 @@ fn a_givers_note_stops_a_receiver_that_had_admitted_the_old_copy() {
 
         assert!(receiver.check_note(home, spilled_to).await.is_err_and(|error| error.is_permanent()));
         assert_eq!(verdict(&receiver, spilled_to).await, Some(Refusal::OldCopy));
+    });
+}
+
+#[test]
+fn a_loss_beyond_the_limit_is_refused_and_the_member_stays_in_service() {
+    run(async {
+        let (nodes, member) = (initialised(1).await, MemberId(0));
+        let link = open(&nodes).await.link(member, Lane::Request).await.unwrap();
+        let mut entry = link.read(256, 248).await.unwrap().to_vec();
+        entry[40..44].copy_from_slice(&(MOST_LOSSES - 1).to_le_bytes());
+        entry.extend(checksum(&entry).to_le_bytes());
+        link.write(256, 256, entry.into()).await.unwrap();
+
+        let accept = async || {
+            accept_loss(&open(&nodes).await, member, None, async |_, _| Ok(true), format, format).await
+        };
+        accept().await.unwrap();
+        assert!(accept().await.unwrap_err().to_string().contains("nothing was changed"));
+        let pool = open(&nodes).await;
+        assert_eq!((pool.incarnation(member), verdict(&pool, member).await), (MOST_LOSSES, None));
+    });
+}
+
+#[test]
+fn with_two_copies_a_worker_tells_the_keepers_what_a_member_that_it_lost_must_have() {
+    run(async {
+        let mut nodes = start(3);
+        let options = Options { copies: 2, ..options() };
+        init(&addresses(&nodes), &Secrets::none(), &options, format).await.unwrap();
+        let (snapshot, worker) = (copy_disk(&mut nodes[1]), open(&nodes).await);
+        write(&worker, VICTIM).await;
+        nodes[1].restart();
+        write(&worker, VICTIM).await;
+        assert!(worker.old_disks().await.is_empty());
+
+        replace_disk(&mut nodes[1], &snapshot);
+        assert_eq!(verdict(&worker, VICTIM).await, None);
+        let stranger = open(&nodes).await;
+        eventually(async || stranger.old_disks().await.keys().eq([&VICTIM]).then_some(())).await;
     });
 }

@@ -83,6 +83,12 @@ pub async fn verdict(pool: &Pool, member: MemberId) -> Option<Refusal> {
     .await
 }
 
+/// C34: until the worker says why it does not use the member.
+pub async fn await_bar(worker: &Pool, member: MemberId) {
+    let error = async || word(worker, member).await.expect_err("it may be of another pool").to_string();
+    eventually(async || error().await.contains("may be copies").then_some(())).await;
+}
+
 pub fn copy_disk(node: &mut TestNode) -> TempDir {
     let copy = TempDir::new().unwrap();
     node.stop();

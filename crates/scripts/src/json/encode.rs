@@ -48,7 +48,10 @@ impl Encoder<'_> {
         for pair in table.pairs::<Value, Value>() {
             pause::work(2, self.output.len())?;
             match as_number(&pair?.0) {
-                Some(index) if index >= 1.0 && index.fract() == 0.0 => length = length.max(index as usize),
+                // On Valkey too, a larger key, such as a time in milliseconds, makes an object.
+                Some(index) if (1.0..=i32::MAX.into()).contains(&index) && index.fract() == 0.0 => {
+                    length = length.max(index as usize)
+                }
                 _ => return Ok(0),
             }
             count += 1;

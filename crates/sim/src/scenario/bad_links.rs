@@ -17,7 +17,7 @@ use crate::world::{BadLink, MachineId};
 pub const SPAN: Duration = Duration::from_secs(25);
 /// Long enough for the fleet to be balanced.
 pub const PRELUDE: Duration = Duration::from_secs(2);
-const KEEPERS: usize = 3;
+pub const KEEPERS: usize = 3;
 const PAUSE: Duration = Duration::from_millis(50);
 /// What a client learns from a node that is cut off: its notice, or only that the connection was closed.
 const TURNED_AWAY: [&str; 4] = ["cut off from the pool", "end of file", "connection reset", "broken pipe"];

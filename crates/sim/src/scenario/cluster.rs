@@ -7,6 +7,7 @@ use std::time::Duration;
 use tenure_host::{Listener, sleep};
 use tenure_memory::{Error, image_area_bytes};
 use tenure_pool::Pool;
+use tenure_users::Acl;
 use tenure_verbs::Secrets;
 
 use super::bad_node::Ailment;
@@ -53,6 +54,7 @@ pub struct Cluster {
     memory: RefCell<Vec<Rc<MemoryNode>>>,
     compute: RefCell<Vec<Rc<ComputeNode>>>,
     gateways: RefCell<Vec<Rc<Process>>>,
+    pub gateways_acl: Acl,
     /// Dead compute nodes that will be replaced: when, and on which machine if the same.
     replacements: RefCell<Vec<(Duration, Option<MachineId>)>>,
     /// A node that clients do not ask for the slot map.
@@ -97,6 +99,7 @@ impl Cluster {
             memory: RefCell::default(),
             compute: RefCell::default(),
             gateways: RefCell::default(),
+            gateways_acl: Acl::default(),
             replacements: RefCell::default(),
             unlisted: Cell::new(None),
             slowest_recovery: Cell::default(),
@@ -278,7 +281,8 @@ impl Cluster {
     pub fn start_gateway(&self, machine: MachineId) -> Rc<Process> {
         let (process, world) = (self.new_process("gateway", machine), self.world.clone());
         let listen = vec![format!("{}{}", machine.ip(), Client::GATEWAY_PORT)];
-        let config = tenure_gateway::Config::new(listen, self.workload.addresses.borrow().clone());
+        let mut config = tenure_gateway::Config::new(listen, self.workload.addresses.borrow().clone());
+        config.acl = self.gateways_acl.clone();
         let own = process.clone();
         process.spawn_thread(&self.world, async move {
             if let Err(error) = tenure_gateway::run(config, std::future::pending()).await

@@ -14,6 +14,7 @@ mod raw_verbs;
 mod recipe;
 mod repair;
 mod setup;
+mod standing_order;
 #[cfg(test)]
 mod ticks;
 
@@ -191,6 +192,7 @@ impl Cluster {
             Theme::BadNode => self.serves_without_the_bad_node().await?,
             Theme::NodesInTurn => self.serves_while_nodes_fail_in_turn().await?,
             Theme::Losses => self.repairs_losses_in_turn().await?,
+            Theme::StandingOrder => self.mends_itself().await?,
             Theme::Migrated => self.migrates_and_repairs().await?,
             _ => self.make_trouble(self.setup.trouble).await,
         }

@@ -77,6 +77,8 @@ pub enum Recipe {
     NodesInTurn,
     /// Two copies: three memory nodes are lost in turn, each repaired while compute nodes fail
     Losses,
+    /// Two copies: a standing order meets a dead, silent, hung or empty memory node, often in a power cut
+    StandingOrder,
     /// Two copies: a pool of one is migrated, and a disk goes back during that and before its repair
     Migrated,
     /// Workers with no control plane take partitions from each other at whim, under any faults
@@ -105,7 +107,7 @@ impl Recipe {
     pub(super) fn only_copies(self) -> Option<u32> {
         match self {
             Recipe::Rollbacks | Recipe::BadNode | Recipe::NodesInTurn | Recipe::Losses => Some(2),
-            Recipe::Migrated => Some(2),
+            Recipe::Migrated | Recipe::StandingOrder => Some(2),
             Recipe::Drill(drill) => drill.only_copies(),
             _ => None,
         }
@@ -263,6 +265,10 @@ impl Recipe {
                 Recipe::Rollbacks.apply(setup);
                 (setup.theme, setup.fill_percent) = (Theme::Migrated, setup.fill_percent.min(25));
             }
+            Recipe::StandingOrder => {
+                (setup.theme, setup.fill_percent) = (Theme::StandingOrder, setup.fill_percent.min(25));
+                (setup.clients, setup.pause_ms) = (2, 20..=200);
+            }
             Recipe::BadNode => setup.theme = Theme::BadNode,
             Recipe::NodesInTurn => {
                 (setup.theme, setup.clients, setup.pause_ms) = (Theme::NodesInTurn, 2, 20..=200);
@@ -304,7 +310,8 @@ impl Recipe {
     /// The recipe that soonest shows what breaking this rule does.
     pub fn exposing(rule: &str) -> Recipe {
         match rule {
-            "S1" | "S1.mismatch" | "D1" | "D1.blank" | "D2" => Recipe::PowerLoss,
+            "S1" | "S1.mismatch" | "D1" | "D1.blank" => Recipe::PowerLoss,
+            "D2" => Recipe::Drill(Drill::Refills),
             "S9.bound" => Recipe::Drill(Drill::CutFrees),
             "S10" => Recipe::FullPool,
             "S10.index" => Recipe::Drill(Drill::LargeIndex),
@@ -313,6 +320,8 @@ impl Recipe {
             "S18" | "S18.floor" | "S18.loose" | "S18.undone" => Recipe::Drill(Drill::Repeats),
             "S20" | "S22" => Recipe::Drill(Drill::GivenUpWrites),
             "S23" | "S24" | "S25" => Recipe::Drill(Drill::BehindAGateway),
+            "S25.wait" | "S25.long" => Recipe::Drill(Drill::UncarriedReads),
+            "S41" => Recipe::Drill(Drill::Relays),
             "S44" => Recipe::Drill(Drill::StarvedGateway),
             "S26" => Recipe::Gateways,
             "S21" | "S21.refused" => Recipe::Drill(Drill::LostAnswers),
@@ -320,14 +329,23 @@ impl Recipe {
             "S40.gap" | "S40.heir" => Recipe::Drill(Drill::Feed),
             "T10" => Recipe::Drill(Drill::ScatteredShrinking),
             "T11" | "T13" => Recipe::Drill(Drill::Pages),
+            "S48" | "S49" | "S49.feed" => Recipe::Drill(Drill::UnreadFields),
+            "S51" => Recipe::Drill(Drill::RepeatedReading),
             "S11.field" => Recipe::Drill(Drill::ExpiredField),
-            "S33.session" | "S33.place" => Recipe::Drill(Drill::UndeclaredKeys),
+            "S33.session" | "S33.place" | "S99" => Recipe::Drill(Drill::UndeclaredKeys),
             "S34.next" | "S34.gap" => Recipe::Drill(Drill::BlockedClients),
+            "S63.given_up" | "S63.unchanged" => Recipe::Drill(Drill::AbandonedLoad),
             "S39" => Recipe::Drill(Drill::ReplacedFunction),
+            "S47.blocked" | "S47.exec" | "S47.script" => Recipe::Drill(Drill::LostRight),
+            "S70" | "S71" | "S72" | "S73" => Recipe::Drill(Drill::CarelessClients),
+            "S74.silent" | "S74.stale" => Recipe::Drill(Drill::GatewaysSearch),
+            "S107" | "S107.order" | "S107.reply" | "S108" | "S110" => Recipe::Drill(Drill::SlowCallers),
+            "S54" => Recipe::Drill(Drill::Repeats),
+            "S89" | "S90" => Recipe::Drill(Drill::Expiries),
             "S46" => Recipe::Drill(Drill::NewEvents),
-            "S35.backlog" | "S35.gap" => Recipe::Drill(Drill::Subscribers),
+            "S35.backlog" | "S35.gap" | "S93" => Recipe::Drill(Drill::Subscribers),
             "S11.own_clock" => Recipe::Drill(Drill::WrongClock),
-            "S11.paused" => Recipe::Drill(Drill::StoppedClock),
+            "S11.paused" | "S111" => Recipe::Drill(Drill::StoppedClock),
             "S15" => Recipe::OldDisk,
             "C2.migrate" | "S15.migrate" => Recipe::Migrated,
             "S15.giver" | "S15.heir" => Recipe::Drill(Drill::ShortLog),
@@ -339,7 +357,8 @@ impl Recipe {
             "C12" => Recipe::Readers,
             "C12.early" => Recipe::Drill(Drill::LateConfirmation),
             "M4" | "M4.alone" | "M5" => Recipe::Drill(Drill::SlowNodes),
-            "C5.giver" | "M3.unread" => Recipe::Drill(Drill::TalkativeGiver),
+            "M3.root" => Recipe::Drill(Drill::LastRoot),
+            "C5.giver" | "M3.unread" | "M12" => Recipe::Drill(Drill::TalkativeGiver),
             "C2.lease" | "C2.trust" | "C4.unasked" | "C6.boot" | "C12.one" | "C12.untrusted" => {
                 Recipe::Drill(Drill::ForgottenHeir)
             }
@@ -359,8 +378,15 @@ impl Recipe {
             "C14.refused" => Recipe::Drill(Drill::RestartBesideTheEmpty),
             "C18" => Recipe::Drill(Drill::DeafHeir),
             "C19" => Recipe::Drill(Drill::ForgetfulVoters),
+            "C26" | "C26.history" | "C26.root" | "C26.watch" => Recipe::Drill(Drill::Clones),
+            "C34" => Recipe::Drill(Drill::MixedCopies),
+            "D3" => Recipe::Drill(Drill::DamagedEnd),
+            "C26.alias" => Recipe::Drill(Drill::PlainCopy),
             "C20.dropped" => Recipe::Drill(Drill::AbandonedDrain),
             "C24" => Recipe::Drill(Drill::ReturningMembers),
+            "C20.stale" | "C24.third" | "C30" => Recipe::StandingOrder,
+            "C33" => Recipe::Drill(Drill::RestartBesideTheRotten),
+            "C27" | "C28" | "C29" | "D7" => Recipe::Drill(Drill::RestartBesideTheAbsent),
             "C20.alone" => Recipe::Drill(Drill::UnattendedLosses),
             "C14.alone" => Recipe::Drill(Drill::MissedByOne),
             "C14.firm" | "C14.ignored" => Recipe::Drill(Drill::WronglySuspended),

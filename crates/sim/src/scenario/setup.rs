@@ -48,6 +48,8 @@ pub enum Theme {
     NodesInTurn,
     /// Memory nodes are lost and repaired in turn, while compute nodes fail.
     Losses,
+    /// A standing order gives up a memory node and takes it back, in place of the other faults.
+    StandingOrder,
     /// The pool begins with one copy, and is migrated before the faults and repaired after them.
     Migrated,
     /// Rival workers in place of the compute nodes and the clients.

@@ -8,13 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_host::sleep;
-use tenure_memory::{Area, Disk, Extent, Pages, pieces};
+use tenure_memory::{Area, Disk, Extent, Mark, Pages, pieces};
 
 use super::{Step, World};
 
 const SECTOR_BYTES: usize = 512;
 const BATCH_HEADER_BYTES: usize = 56;
 const ARRAY_OFFSET: usize = 64 << 10;
+/// The mark is kept between the superblocks, where the image has nothing, so that a copy of the platters has it too.
+const MARK: Range<usize> = 16 << 10..(16 << 10) + size_of::<Mark>();
 /// A drive that is this slow lets many commits overtake some writes of the image.
 const REORDERING_LATENCY: Duration = Duration::from_millis(3);
 const PLACED: usize = 1 << 31;
@@ -37,6 +39,8 @@ pub struct Drive {
     latency: Duration,
     /// What a read returns, synced or not.
     pub platters: RefCell<Platters>,
+    /// D7: a copy of files gets another, and a snapshot of a device does not.
+    pub identity: Cell<u32>,
     unsynced: RefCell<Vec<Unsynced>>,
     writes: Cell<u64>,
     in_flight: RefCell<Vec<(Area, Weak<[Extent]>)>>,
@@ -59,6 +63,7 @@ impl Drive {
             world,
             latency,
             platters: RefCell::new(platters),
+            identity: Cell::new(0),
             unsynced: RefCell::default(),
             writes: Cell::new(0),
             in_flight: RefCell::default(),
@@ -138,6 +143,10 @@ impl Disk for Mounted {
         self.0.platters.borrow()[area as usize].len() as u64
     }
 
+    fn identity(&self) -> u32 {
+        self.0.identity.get()
+    }
+
     async fn read(&self, area: Area, extents: &[Extent], mut buffer: Pages) -> io::Result<Pages> {
         self.0.take_time().await;
         for (offset, place) in pieces(extents) {
@@ -186,6 +195,16 @@ impl Disk for Mounted {
             .borrow_mut()
             .retain(|unsynced| unsynced.area != area || unsynced.write >= later_writes);
         Ok(())
+    }
+
+    async fn commit(&self, extents: &[Extent], buffer: &Arc<Pages>, mark: Mark) -> io::Result<()> {
+        self.write(Area::Journal, extents, buffer).await?;
+        self.0.platters.borrow_mut()[Area::Image as usize][MARK].copy_from_slice(&mark);
+        Ok(())
+    }
+
+    fn mark(&self) -> io::Result<Mark> {
+        self.0.platters.borrow()[Area::Image as usize][MARK].try_into().map_err(io::Error::other)
     }
 
     async fn lengthen_image(&self, bytes: u64) -> io::Result<()> {

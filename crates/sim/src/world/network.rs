@@ -95,6 +95,8 @@ struct Pipe {
 
 #[derive(Default)]
 struct State {
+    /// In nanoseconds.
+    distances: BTreeMap<MachineId, u64>,
     pipes: Vec<Pipe>,
     /// For each address, the threads that listen there and the connections that each has yet to accept.
     listeners: BTreeMap<String, BTreeMap<Endpoint, VecDeque<PipeId>>>,
@@ -123,6 +125,11 @@ impl Network {
     pub fn cut(&self, world: &World, from: MachineId, to: MachineId, span: Duration) {
         [from, to].into_iter().for_each(|machine| world.health.harm(machine, world.now() + span));
         self.state.borrow_mut().cuts.insert((from, to), world.now.get() + span.as_nanos() as u64);
+    }
+
+    /// From now on, each packet to or from the machine takes this much longer.
+    pub fn move_away(&self, machine: MachineId, delay: Duration) {
+        self.state.borrow_mut().distances.insert(machine, delay.as_nanos() as u64);
     }
 
     pub fn spoil(&self, world: &World, one: MachineId, other: MachineId, link: BadLink) {
@@ -348,8 +355,9 @@ impl State {
         let Weather { latency_ns, spike_odds, .. } = world.network.weather;
         let spikes = !world.is_calm() && world.dice.one_in(spike_odds);
         let latency = if spikes { world.dice.magnitude(latency_ns..=LONGEST_SPIKE_NS) } else { latency_ns };
-        let time = world.now.get() + world.dice.between(latency / 2..=latency);
         let pipe = &mut self.pipes[id];
+        let distance: u64 = [pipe.from, pipe.to].iter().filter_map(|end| self.distances.get(end)).sum();
+        let time = world.now.get() + distance + world.dice.between(latency / 2..=latency);
         if let Some(link) = self.bad_links.get(&(pipe.from.min(pipe.to), pipe.from.max(pipe.to)))
             && pipe.held_until <= world.now.get()
         {

@@ -354,8 +354,9 @@ impl Host for Machine {
         self.pipe(socket).map_or(0, |pipe| self.world.network.unread_bytes(pipe))
     }
 
-    fn finish_sending(&self, socket: SocketId) {
+    fn finish_sending(&self, socket: SocketId) -> io::Result<()> {
         self.pipe(socket).into_iter().for_each(|pipe| self.world.network.finish_sending(&self.world, pipe));
+        Ok(())
     }
 
     fn has_hung_up(&self, socket: SocketId) -> bool {

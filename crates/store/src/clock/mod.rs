@@ -7,6 +7,7 @@
 //! could keep an expired key alive, or give one too short a life. So no answer goes by the time until a reading of
 //! another machine's clock, asked for after the request arrived, has confirmed it.
 
+mod micros;
 mod span;
 mod time_sources;
 mod vote;
@@ -22,6 +23,7 @@ use tenure_host::{Instant, Signal, hooks, machine, now, sleep, spawn, timeout, w
 use tenure_partition::Error;
 use tenure_pool::{MemberId, Moment, Pool};
 
+use self::micros::Micros;
 use self::time_sources::{Reading, TimeSources};
 use self::vote::Verdict;
 
@@ -77,6 +79,7 @@ pub struct Clock {
     verdict: Cell<Option<Verdict>>,
     /// The last reading of the wall clock, and the time that it stands for.
     recent: Cell<Option<(u64, Time)>>,
+    micros: Cell<Micros>,
     /// One reading serves all the requests that arrived before it was asked for.
     wanted: Cell<Moment>,
     confirmed: Cell<Moment>,
@@ -99,6 +102,7 @@ impl Clock {
             polled_at: Cell::default(),
             verdict: Cell::default(),
             recent: Cell::default(),
+            micros: Cell::default(),
             wanted: Cell::default(),
             confirmed: Cell::default(),
             confirmed_ms: Cell::new(u64::MAX),
@@ -120,6 +124,12 @@ impl Clock {
             Some((recent_ms, time)) if recent_ms == own_ms => time,
             _ => self.work_out_time(own_ms),
         }
+    }
+
+    /// S73. Gives `unix_ms` its microseconds, so that it is later than every earlier result.
+    pub fn refine(&self, unix_ms: u64) -> u64 {
+        self.micros.update(|last| last.next(unix_ms, self.time().latest_ms, now()));
+        if hooks::sabotaged("S73") { unix_ms * 1000 } else { self.micros.get().unix_us }
     }
 
     fn work_out_time(&self, own_ms: u64) -> Time {
@@ -228,14 +238,28 @@ impl Clock {
         loop {
             self.want_rose.until(|| self.wanted.get() > self.confirmed.get()).await;
             let moment = self.pool.moment();
-            if self.has_kept_pace().await || self.poll(STRAGGLER_PATIENCE).await {
+            if (!self.is_outvoted() && self.has_kept_pace().await) || self.poll(STRAGGLER_PATIENCE).await {
                 self.confirmed.set(moment);
+                // S51: a wall clock that has been set back may show that reading again.
+                self.recent.update(|recent| recent.filter(|_| hooks::sabotaged("S51")));
                 self.confirmed_ms.set(self.time().latest_ms);
                 self.confirmation_came.notify();
             } else {
                 sleep(RETRY).await;
             }
         }
+    }
+
+    /// S111. Whether the time is not what this machine's wall clock shows. It is then the nearest that the others' last
+    /// readings allow, which is further off the older they are, so only a new vote confirms it.
+    fn is_outvoted(&self) -> bool {
+        let own_ms = wall_ms();
+        // In doubt it is one of the two, and a vote would only wait for the clock that is missing.
+        let excludes_it = |time: Time| !(time.earliest_ms..=time.latest_ms).contains(&own_ms);
+        self.verdict.get().is_some_and(|verdict| excludes_it(verdict.time(own_ms, now())))
+            && !hooks::sabotaged("S111")
+            // A vote would hide that rule's absence.
+            && !hooks::sabotaged("S51")
     }
 
     /// Whether one clock, on another machine if any answers, has advanced as this worker's has since the last poll.

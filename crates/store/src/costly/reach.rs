@@ -3,21 +3,32 @@
 //! It asks for one by name, and suspends. That makes it [costly](crate::costly). Its task then enters the key's line, loads
 //! the value, and lets it go on. If another job is ahead in that line, it gives way and later begins again. Either way
 //! the key is from then on like those that it named.
+//!
+//! S99: a script that clears a backlog deletes several names for each job, and most are absent. Those get no line.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tenure_host::hooks;
-use tenure_partition::{Key, Value};
+use tenure_partition::{Key, KeyHash, Value};
 
 use crate::attempt::Held;
 use crate::costly::{Run, Stop};
-use crate::keys::Change;
+use crate::keys::{Change, entry_of, has_ended};
+use crate::pages::extent_in;
 use crate::{Keys, Operation, Refusal, Time};
 
-pub(crate) const MOST_REACHED: usize = 1 << 16;
+/// A job's keys are staged in one turn.
+pub(crate) const MOST_REACHED: usize = 1 << 17;
 /// What holding a key takes, besides its name and value.
 const KEY_BYTES: usize = 256;
+/// Until a job has this many keys, absent ones get lines too. Then it need not look for any twice.
+const FEW_KEYS: usize = 1024;
+/// Nothing is kept of a key that is passed over. This bounds how often a job may wait for the pool to tell of one.
+const PASSED_BYTES: usize = 32;
+/// S100: several times what a script takes to find and delete a job, even on a helper thread of a busy machine.
+const TIME_FOR_A_DELETION: Duration = Duration::from_millis(1);
 
 /// What one attempt knows of keys by name.
 #[derive(Default)]
@@ -26,16 +37,35 @@ pub(crate) struct Reach {
     numbers: FxHashMap<Key, usize>,
     /// Of the keys that it has gained in this attempt.
     pub values: Vec<Option<Value>>,
-    wanted: Cell<Option<Key>>,
+    /// With whether it is only to be deleted.
+    wanted: Cell<Option<(Key, bool)>>,
+    /// The answer, if that key is absent and was passed over.
+    absent: Cell<Option<Key>>,
+    /// The stored keys that the last slice deleted.
+    pub deleted: RefCell<Vec<usize>>,
 }
 
 impl Keys<'_> {
     /// The number of any key of the partition. After `None` the operation must [suspend](Self::suspend), and ask again.
     /// It must have said that it [may reach](Operation::may_reach).
     pub fn reach(&self, name: &[u8]) -> Option<usize> {
-        let reach = self.reach?;
-        let number = reach.numbers.get(name).copied();
-        reach.wanted.set(number.is_none().then(|| Key::from_slice(name)));
+        self.reach?.ask_for(name, false)
+    }
+
+    /// The same for a key that it will only delete. One that is absent may get no number.
+    pub fn reach_to_delete(&self, name: &[u8]) -> Option<Option<usize>> {
+        if self.reach?.absent.take().is_some_and(|absent| absent[..] == *name) {
+            return Some(None);
+        }
+        self.reach?.ask_for(name, true).map(Some)
+    }
+}
+
+impl Reach {
+    fn ask_for(&self, name: &[u8], only_to_delete: bool) -> Option<usize> {
+        let number = self.numbers.get(name).copied();
+        self.wanted.set(number.is_none().then(|| (Key::from_slice(name), only_to_delete)));
+        self.absent.set(None);
         number
     }
 }
@@ -43,7 +73,7 @@ impl Keys<'_> {
 impl<O: Operation> Run<O> {
     /// Finds the key that the last slice asked for, if any. The job has `other_bytes` besides what is held.
     pub async fn reach(&self, held: &mut Held<'_>, other_bytes: usize) -> Result<(), Stop> {
-        let Some(key) = held.reach.wanted.take() else { return Ok(()) };
+        let Some((key, only_to_delete)) = held.reach.wanted.take() else { return Ok(()) };
         let (numbers, site) = (&mut held.reach.numbers, &self.ownership.shared.site);
         let number = self.with_job(|job| job.hashes.len());
         if numbers.is_empty() {
@@ -51,18 +81,26 @@ impl<O: Operation> Run<O> {
                 numbers.extend((0..number).map(|at| (Key::from_slice(job.work.key(at)), at)))
             });
         }
-        let limit = site.limits().key_bytes;
+        let (limit, hash) = (site.limits().key_bytes, site.hash_in(&key, false));
         if numbers.contains_key(&key) {
             return Ok(());
         } else if key.len() > limit {
             return Err(Stop::Refused(Refusal::TooLarge { what: "the key", limit }));
+        } else if only_to_delete
+            && (number >= FEW_KEYS || hooks::provoke("store: pass over an absent key early"))
+            && self.stays_absent(&key, hash).await?
+        {
+            hooks::probe("store: a job passed over an absent key");
+            held.reach.absent.set(Some(key));
+            held.bytes += PASSED_BYTES;
+            return self.afford(held.bytes + other_bytes);
         } else if number >= MOST_REACHED {
             return Err(Stop::Refused(Refusal::TooWide));
         }
         hooks::probe("store: a job reached for a key");
         held.bytes += KEY_BYTES + 3 * key.len();
         numbers.insert(key.clone(), number);
-        if !self.ownership.queues.borrow_mut().lines.widen(self.position, site.hash_in(&key, false), key) {
+        if !self.ownership.queues.borrow_mut().lines.widen(self.position, hash, key) {
             return Err(Stop::Behind);
         }
         let value = self.gather_one(number).await?;
@@ -71,11 +109,41 @@ impl<O: Operation> Run<O> {
         self.afford(held.bytes + other_bytes)
     }
 
+    /// S99: an earlier job that could write the key would have a line or a pending write, and later ones wait for this.
+    async fn stays_absent(&self, key: &[u8], hash: KeyHash) -> Result<bool, Stop> {
+        let ownership = &self.ownership;
+        let is_left_alone = || {
+            let queues = ownership.queues.borrow();
+            queues.lines.shields(self.position, hash, key) && queues.pending(hash, key).is_none()
+                || hooks::sabotaged("S99")
+        };
+        if !is_left_alone()
+            || ownership.shared.cache.borrow().values.peek(ownership.number, hash.full, key).is_some()
+        {
+            return Ok(false);
+        } else if self.partition.surely_lacks(key, hash) {
+            return Ok(true);
+        }
+        ownership.count_load();
+        let found = ownership.fetch(&self.partition, key, hash, 0).await;
+        Ok(found.map_err(|error| Stop::Refused(error.into()))?.value.is_none() && is_left_alone())
+    }
+
+    /// S100: lets go of the values that the last slice deleted, and returns the time that this has earned.
+    pub fn settle_deleted(&self, held: &mut Held<'_>) -> Duration {
+        let deleted = held.reach.deleted.take();
+        for reached in deleted.iter().filter_map(|number| number.checked_sub(held.values.len())) {
+            // S19 still needs a head that has pages.
+            let value = held.reach.values[reached].take_if(|value| extent_in(entry_of(value)).is_none());
+            held.bytes -= value.map_or(0, |value| value.bytes.len());
+        }
+        TIME_FOR_A_DELETION * deleted.len() as u32
+    }
+
     /// Extends an execution's changes to the keys that have been reached. S11: one that has expired gets a tombstone.
     pub fn admit_reached(&self, held: &Held<'_>, changes: &mut Vec<Change>, time: Time) {
         for value in &held.reach.values[changes.len() - held.values.len()..] {
-            let deadline_ms = value.as_ref().and_then(|value| value.deadline_ms);
-            let has_expired = deadline_ms.is_some_and(|deadline_ms| deadline_ms <= time.earliest_ms);
+            let has_expired = has_ended(value, time);
             if has_expired {
                 let identity = self.ownership.identity(self.with_job(|job| job.hashes[changes.len()]));
                 self.ownership.shared.versions.borrow_mut().forget(identity);

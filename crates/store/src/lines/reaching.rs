@@ -71,6 +71,13 @@ impl<O: Operation> Lines<O> {
         }
     }
 
+    /// Whether no job waits for this key of a running job's group, and none can write it until that job has ended.
+    pub fn shields(&self, position: usize, hash: KeyHash, key: &[u8]) -> bool {
+        let (writers, name) = name_of_group(WRITERS, self.job(position).work.group());
+        let is_first = |line: usize| self.lines[line].jobs[self.lines[line].first] as usize == position;
+        self.find(hash, key).is_none() && self.group_line(writers, &name).is_some_and(is_first)
+    }
+
     /// Gives a running job another key. Returns whether it is first in that key's line too.
     pub fn widen(&mut self, position: usize, hash: KeyHash, key: Key) -> bool {
         self.line_up(hash);
@@ -83,7 +90,7 @@ impl<O: Operation> Lines<O> {
     }
 
     /// Returns whether that is the first.
-    fn take_place(&mut self, position: usize, line: usize) -> bool {
+    pub(super) fn take_place(&mut self, position: usize, line: usize) -> bool {
         let (serial, line) = (self.waiting[position].job.serial, &mut self.lines[line]);
         let is_ahead = |&other: &u32| {
             let other = &self.waiting[other as usize];

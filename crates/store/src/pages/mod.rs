@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tenure_cache::Values;
-use tenure_collections::{Error, PageId};
+use tenure_collections::{Error, PageId, Pages};
 use tenure_host::{hooks, prefetch};
 use tenure_partition::{Key, KeyHash};
 
@@ -63,6 +63,7 @@ pub(crate) trait FindPage {
     /// `None` if it must be loaded.
     fn find(&self, id: PageId) -> Option<Page<'_>>;
     fn is_short_of_room(&self) -> bool;
+    fn max_value_bytes(&self) -> usize;
     /// The job's random number of this ordinal.
     fn draw(&self, ordinal: u64) -> u64;
 }
@@ -82,6 +83,10 @@ impl<O: Operation> FindPage for Shelf<'_, O> {
     fn is_short_of_room(&self) -> bool {
         let site = &self.ownership.shared.site;
         site.is_full() || site.is_tight()
+    }
+
+    fn max_value_bytes(&self) -> usize {
+        self.ownership.shared.site.limits().value_bytes
     }
 
     fn draw(&self, ordinal: u64) -> u64 {
@@ -210,5 +215,28 @@ impl Keys<'_> {
         let collection = tenure_host::random() as u64;
         self.pages.notes().new_collections.push(collection);
         collection
+    }
+}
+
+impl Pages for Keys<'_> {
+    #[inline]
+    fn page(&self, id: PageId) -> Result<&[u8], Error> {
+        self.page(id)
+    }
+
+    fn share(&self, id: PageId) -> Result<Bytes, Error> {
+        self.page_bytes(id)
+    }
+
+    fn max_record_bytes(&self) -> usize {
+        self.shelf.max_value_bytes()
+    }
+
+    fn new_collection(&self) -> Option<u64> {
+        Some(self.new_collection())
+    }
+
+    fn is_short_of_room(&self) -> bool {
+        self.is_short_of_room()
     }
 }

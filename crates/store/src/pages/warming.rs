@@ -37,7 +37,8 @@ impl<O: Operation> Run<O> {
         let pages = (queues.lines.followers(self.position) * PAGES_FOR_EACH_FOLLOWER)
             .min(allowed)
             .min(MOST_PAGES) as u32;
-        let heads = held.values.iter().chain(&held.reach.values).flatten();
+        // Of a script's many keys, it is most likely the last.
+        let heads = held.values.iter().chain(&held.reach.values).rev().flatten();
         let mut extents = heads.filter_map(|head| extent_in(entry_of(head)));
         let Some(Extent { bound, .. }) = extents.find(|extent| extent.collection == missed.collection) else {
             return Vec::new();

@@ -5,23 +5,40 @@
 //!
 //! S18: a receipt leaves the pool only if its sender has acknowledged it, or in a batch that saves a *floor* above the time at
 //! which its write was first sent. A repeat from below the floor that has no receipt is never run.
+//!
+//! S54: while receipts are short of room, writes wait for their senders' acknowledgements, so that no young one is forgotten.
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tenure_host::hooks;
 use tenure_partition::Error;
 
-use super::sheet::{self, FLOOR_BYTES, Id, SHEETS};
+use super::annex::{Annex, Place};
+use super::sheet::{self, FLOOR_BYTES, HEAD_BYTES, Id, SHEETS, Writes, Written};
 use super::{Receipt, Senders, Sending};
 use crate::view::Dependency;
 
 /// Unless the pool's values are shorter.
 const SHEET_BYTES: usize = 128 << 10;
 /// More than this is saved without waiting for a write, or deleted without waiting to be overwritten.
-const TRIFLING_BYTES: usize = 2 << 10;
+pub(super) const TRIFLING_BYTES: usize = 2 << 10;
+/// A reply up to this long always goes on a sheet.
+const SHORT_REPLY_BYTES: usize = 128;
+/// In a crowded ledger a sender may be this many writes ahead of its acknowledgements, or one for so many free bytes.
+const LEAST_LEAD: usize = 8;
+const FREE_BYTES_PER_LEAD: usize = 4 << 10;
+
+/// What is known of a write's earlier sendings.
+pub(crate) enum Earlier {
+    NotRun,
+    /// With the batch that it depends on.
+    Told(Receipt, Dependency),
+    /// Its reply is [wanted](Ledger::wanted) from the annex.
+    Unread,
+}
 
 struct Kept {
-    receipt: Receipt,
+    receipt: Written,
     first_sent_ms: u64,
     /// The batch that it would be undone with.
     batch: Dependency,
@@ -84,12 +101,22 @@ pub(crate) struct Ledger {
     half_sheet_bytes: usize,
     last_pruned: usize,
     wants_tidying: bool,
+    annex: Annex,
+    /// Its part of what all of the worker's receipts may take.
+    share_bytes: usize,
+    /// Of the senders, when all that they had acknowledged was last dropped.
+    swept_edition: Option<u64>,
+    /// The replies that repeats wait for.
+    pub wanted: Vec<(Id, Place)>,
+    /// A task will wake the jobs that wait for it.
+    pub is_attended: bool,
 }
 
 impl Ledger {
     /// A damaged sheet may have held the receipt of any write that was first sent before `unknown_until_ms`.
     pub fn new(
         sheets: Vec<Result<Option<Bytes>, Error>>,
+        annex: Annex,
         value_bytes: usize,
         unknown_until_ms: u64,
     ) -> Ledger {
@@ -105,6 +132,11 @@ impl Ledger {
             half_sheet_bytes: (value_bytes.min(SHEET_BYTES) - FLOOR_BYTES) / 2,
             last_pruned: 0,
             wants_tidying: false,
+            annex,
+            share_bytes: usize::MAX,
+            swept_edition: None,
+            wanted: Vec::new(),
+            is_attended: false,
         };
         let mut stored = Vec::new();
         for (number, read) in sheets.into_iter().enumerate() {
@@ -121,6 +153,9 @@ impl Ledger {
         for (number, (id, first_sent_ms, receipt)) in stored {
             ledger.kept.entry(id).or_insert_with(|| {
                 ledger.sheets[number].push(id, sheet::length_of(&receipt));
+                if let Written::Annexed(place) = receipt {
+                    ledger.annex.inherit(id, place);
+                }
                 Kept { receipt, first_sent_ms, batch: Dependency::None }
             });
         }
@@ -136,31 +171,83 @@ impl Ledger {
         SHEETS * self.half_sheet_bytes
     }
 
-    /// Long replies get half the room, so that they never cause a short one to be forgotten.
-    pub fn can_spare(&self, reply_bytes: usize) -> bool {
-        reply_bytes + sheet::length_of(&Receipt::Forgotten) <= self.half_sheet_bytes
-            && self.bytes() + reply_bytes <= self.most_bytes() / 2
+    /// Beyond this it is crowded.
+    fn ample_bytes(&self) -> usize {
+        self.share_bytes.min(self.most_bytes() / 4 * 3)
+    }
+
+    /// Long replies get only a part of the sheets, so that they never crowd them.
+    pub fn needs_annex(&self, reply_bytes: usize) -> bool {
+        reply_bytes > SHORT_REPLY_BYTES
+            && (!self.fits_a_sheet(reply_bytes) || self.bytes() + reply_bytes > self.ample_bytes() / 3)
+    }
+
+    pub fn fits_a_sheet(&self, reply_bytes: usize) -> bool {
+        HEAD_BYTES + reply_bytes <= self.half_sheet_bytes
+    }
+
+    pub fn can_annex(&self, reply_bytes: usize) -> bool {
+        self.annex.room_for(reply_bytes).is_some()
+    }
+
+    /// Whether a write that has not run may do so now. A sender's oldest always may, so nobody waits for a sender that has died,
+    /// nor for an acknowledgement that waits for the write itself.
+    pub fn admits(&mut self, sending: &Sending, senders: &Senders) -> bool {
+        let lead = sending.number.saturating_sub(senders.answered_below(sending.sender));
+        let allows = |ledger: &Ledger| {
+            let most_lead = || ledger.most_bytes().saturating_sub(ledger.bytes()) / FREE_BYTES_PER_LEAD;
+            lead < LEAST_LEAD as u64
+                || ledger.bytes() <= ledger.ample_bytes() && !ledger.annex.is_crowded()
+                || lead < most_lead() as u64
+        };
+        // The channel that a repeat is named after has ended, and acknowledges no more.
+        if sending.is_repeat || allows(self) {
+            return true;
+        }
+        self.discard_acknowledged(senders);
+        allows(self)
     }
 
     pub fn can_leave_loose(&self, bytes: usize) -> bool {
         self.loose.bytes + bytes <= TRIFLING_BYTES
     }
 
-    /// `None` if the write has surely not run. Otherwise also the batch that the receipt depends on.
-    pub fn find(&self, sending: &Sending, senders: &Senders) -> Option<(Receipt, Dependency)> {
+    pub fn find(&mut self, sending: &Sending, senders: &Senders, now_ms: impl Fn() -> u64) -> Earlier {
         let &Sending { sender, number, is_repeat, .. } = sending;
-        if let Some(kept) = self.kept.get(&(sender, number)) {
-            return Some((kept.receipt.clone(), kept.batch));
+        let id = (sender, number);
+        match self.kept.get(&id) {
+            Some(Kept { receipt: Written::Whole(receipt), batch, .. }) => {
+                Earlier::Told(receipt.clone(), *batch)
+            }
+            Some(&Kept { receipt: Written::Annexed(place), batch, .. }) => {
+                let Some(receipt) = self.annex.take(id, batch == Dependency::None) else {
+                    self.wanted.push((id, place));
+                    return Earlier::Unread;
+                };
+                Earlier::Told(receipt, batch)
+            }
+            // A floor in the future is a damaged sheet's, which may have had the receipt of a sender with any clock.
+            None if is_repeat && time_of(sending).min(now_ms()) < self.floor_ms
+                || senders.has_acknowledged(sender, number) =>
+            {
+                hooks::probe("store: a write's receipt may have been forgotten");
+                Earlier::Told(Receipt::Forgotten, Dependency::None)
+            }
+            None => Earlier::NotRun,
         }
-        let may_be_forgotten =
-            is_repeat && time_of(sending) < self.floor_ms || senders.has_acknowledged(sender, number);
-        may_be_forgotten.then(|| {
-            hooks::probe("store: a write's receipt may have been forgotten");
-            (Receipt::Forgotten, Dependency::None)
-        })
     }
 
-    pub fn issue(&mut self, sending: &Sending, receipt: Receipt, batch: Dependency) {
+    pub fn note_read(&mut self, id: Id, place: Place, receipt: Receipt) {
+        self.annex.note_read(id, place, receipt);
+    }
+
+    /// The receipt that is returned must be issued at once, in the staged batch.
+    pub fn annex(&mut self, sending: &Sending, reply: Bytes) -> Option<Written> {
+        hooks::probe("store: a reply went to the annex");
+        self.annex.add((sending.sender, sending.number), reply).map(Written::Annexed)
+    }
+
+    pub fn issue(&mut self, sending: &Sending, receipt: Written, batch: Dependency) {
         let (id, bytes) = ((sending.sender, sending.number), sheet::length_of(&receipt));
         assert!(bytes <= self.half_sheet_bytes, "the emptiest sheet has room for any receipt");
         let pile = if batch == Dependency::None { &mut self.loose } else { &mut self.staged };
@@ -179,7 +266,7 @@ impl Ledger {
     }
 
     /// What the next batch must write, or delete. It is in flight until [`Self::commit`] or [`Self::undo_flight`].
-    pub fn launch(&mut self, senders: &Senders, must_write: bool) -> Vec<(sheet::Key, Option<Bytes>)> {
+    pub fn launch(&mut self, senders: &Senders, must_write: bool) -> Writes {
         self.loose.discard_acknowledged(&mut self.kept, senders);
         let has_news = self.is_floor_unsaved || self.staged.bytes + self.loose.bytes > 0;
         if !(must_write || has_news) {
@@ -188,7 +275,11 @@ impl Ledger {
         let mut turns = (1..=SHEETS).map(|ahead| (self.last_pruned + ahead) % SHEETS);
         self.last_pruned = turns.find(|&sheet| self.sheets[sheet].bytes > 0).unwrap_or(0);
         self.sheets[self.last_pruned].discard_acknowledged(&mut self.kept, senders);
+        if self.annex.replies() > 0 {
+            self.discard_acknowledged(senders);
+        }
         self.fit_within(self.most_bytes(), senders);
+        self.sweep_annex();
 
         (self.is_floor_unsaved, self.wants_tidying) = (false, false);
         let mut new = std::mem::take(&mut self.loose.ids);
@@ -205,6 +296,7 @@ impl Ledger {
                 writes.push((sheet::key(sheet), None));
             }
         }
+        self.annex.launch(&mut writes);
         writes
     }
 
@@ -243,7 +335,12 @@ impl Ledger {
     }
 
     /// For the oldest batch in flight, which wrote this many.
-    pub fn commit(&mut self, sheets: usize) {
+    pub fn commit(&mut self, writes: usize) {
+        if writes == 0 {
+            return;
+        }
+        let sheets = writes - self.annex.commit();
+        self.swept_edition = None;
         for Rewrite { sheet, added, stored_bytes } in self.flight.drain(..sheets) {
             added
                 .ids
@@ -258,6 +355,7 @@ impl Ledger {
     /// Loose receipts stand, since their writes may have been answered.
     pub fn undo_flight(&mut self) {
         self.is_floor_unsaved |= !self.flight.is_empty();
+        self.annex.undo_flight();
         for Rewrite { mut added, .. } in self.flight.drain(..) {
             added.discard(&mut self.kept, |id, kept| kept[&id].batch != Dependency::None);
             self.loose.ids.extend(added.ids);
@@ -271,23 +369,33 @@ impl Ledger {
         }
     }
 
-    /// Drops what is acknowledged, what was first sent before `old_ms`, and the oldest of what exceeds `most_bytes`.
+    /// Drops what is acknowledged, and what was first sent before `old_ms`, or before `stale_ms` if it is crowded.
     /// Returns whether a batch should leave, to give the pool its space back.
-    pub fn prune(&mut self, senders: &Senders, old_ms: u64, most_bytes: usize) -> bool {
+    pub fn prune(&mut self, senders: &Senders, [old_ms, stale_ms]: [u64; 2], share_bytes: usize) -> bool {
+        (self.share_bytes, self.swept_edition) = (share_bytes, None);
         self.discard_acknowledged(senders);
-        self.forget_before(old_ms);
-        self.fit_within(most_bytes, senders);
+        let is_crowded = self.bytes() > self.ample_bytes() || self.annex.is_crowded();
+        self.forget_before(if is_crowded { stale_ms } else { old_ms });
+        self.sweep_annex();
         self.kept.shrink_to(2 * self.kept.len());
         self.sheets.iter_mut().for_each(|pile| pile.ids.shrink_to(2 * pile.ids.len()));
-        self.wants_tidying = (0..SHEETS).any(|sheet| self.is_untidy(sheet));
+        self.wants_tidying = (0..SHEETS).any(|sheet| self.is_untidy(sheet)) || self.annex.is_untidy();
         self.wants_tidying
     }
 
     fn discard_acknowledged(&mut self, senders: &Senders) {
-        let piles = self.sheets.iter_mut().chain([&mut self.loose]);
-        piles.for_each(|pile| pile.discard_acknowledged(&mut self.kept, senders));
+        if self.swept_edition.replace(senders.edition) != Some(senders.edition) {
+            let piles = self.sheets.iter_mut().chain([&mut self.loose]);
+            piles.for_each(|pile| pile.discard_acknowledged(&mut self.kept, senders));
+            self.sweep_annex();
+        }
     }
 
+    fn sweep_annex(&mut self) {
+        self.annex.retain(|id| matches!(self.kept.get(&id), Some(Kept { receipt: Written::Annexed(_), .. })));
+    }
+
+    /// For more senders than [`Self::admits`] allows for.
     /// The oldest go first, by their senders' clocks. So one that is far ahead raises the floor only as a last resort.
     fn fit_within(&mut self, most_bytes: usize, senders: &Senders) {
         if self.bytes() <= most_bytes {

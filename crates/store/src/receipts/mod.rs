@@ -6,7 +6,10 @@
 //! A write that changed nothing needs a receipt too, or its repeat could succeed behind a later write. If it saw only
 //! committed values, its receipt is *loose*: it is answered at once, and the receipt goes with whichever batch comes next.
 //! Should the owner fail first, nothing has been written since, and the repeat may as well be the first sending.
+//!
+//! S54: a write that changes anything is saved with its whole reply, or else waits or is refused.
 
+mod annex;
 mod ledger;
 mod senders;
 mod sheet;
@@ -17,25 +20,28 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{Either, join_all, select};
-use tenure_host::{hooks, sleep, spawn};
+use tenure_host::{hooks, sleep, spawn, timeout};
 use tenure_partition::{Error, Partition, Value};
 
+use self::annex::{Annex, Place};
 pub(crate) use self::ledger::Ledger;
+use self::ledger::{Earlier, TRIFLING_BYTES};
 pub(crate) use self::senders::Senders;
+use self::sheet::Written;
 use crate::execute::Delay;
 use crate::job::Job;
 use crate::ownership::{Ownership, Queues};
 use crate::stats::{Counters, count};
 use crate::upkeep::TICK;
 use crate::view::Dependency;
-use crate::{Operation, Standing, Store};
+use crate::{Operation, Refusal, Standing, Store};
 
-/// How long a receipt that nobody acknowledges is kept, if there is room. Tools repeat a write for half as long.
+/// How long a receipt that nobody acknowledges is kept, if there is room. Senders repeat a write for half as long at most.
 pub const RECEIPT_LIFE: Duration = Duration::from_secs(120);
 /// Of all a worker's receipts, as they are stored.
 const WORKER_BYTES: usize = 32 << 20;
-/// A longer reply is kept only while the pool and the partition's receipts have room to spare.
-const SHORT_REPLY_BYTES: usize = 128;
+/// How long it is kept if others wait for its room. A front that runs has repeated its write by then.
+const CROWDED_LIFE: Duration = Duration::from_secs(10);
 const TICKS_BETWEEN_PRUNINGS: u32 = 10;
 
 /// One sending of a write that must not run twice.
@@ -94,14 +100,15 @@ impl<O: Operation> Store<O> {
         let ownerships = self.ownerships();
         let held = Vec::from_iter(ownerships.iter().filter_map(bytes_of));
         let is_over = held.iter().sum::<usize>() > WORKER_BYTES;
-        let most_bytes = if is_over { WORKER_BYTES / held.len() } else { usize::MAX };
-        let old_ms = shared.clock.time().earliest_ms.saturating_sub(RECEIPT_LIFE.as_millis() as u64);
+        let share_bytes = if is_over { WORKER_BYTES / held.len() } else { usize::MAX };
+        let now_ms = shared.clock.time().earliest_ms;
+        let ends_ms = [RECEIPT_LIFE, CROWDED_LIFE].map(|life| now_ms.saturating_sub(life.as_millis() as u64));
         for ownership in ownerships {
             let queues = &mut *ownership.queues.borrow_mut();
             let Some((ledger, partition)) = queues.receipts.ledger().zip(ownership.serving()) else {
                 continue;
             };
-            if ledger.prune(&shared.senders.borrow(), old_ms, most_bytes) {
+            if ledger.prune(&shared.senders.borrow(), ends_ms, share_bytes) {
                 ownership.start_committing(partition);
             }
         }
@@ -128,11 +135,23 @@ impl<O: Operation> Ownership<O> {
         let ledger = queues.receipts.ledger().ok_or(Delay::Receipts)?;
         let senders = &mut *self.shared.senders.borrow_mut();
         senders.acknowledge(sending.sender, sending.answered_below);
-        let found = ledger.find(&sending, senders).filter(|_| !hooks::sabotaged("S18"));
-        job.may_have_run = found.is_some();
-        let Some((receipt, dependency)) = found else {
-            return if job.is_wide() { Err(Delay::Costly) } else { Ok(None) };
-        };
+        let (receipt, dependency) =
+            match ledger.find(&sending, senders, || self.shared.clock.time().latest_ms) {
+                Earlier::Told(receipt, dependency) if !hooks::sabotaged("S18") => (receipt, dependency),
+                Earlier::Unread => {
+                    job.may_have_run = true;
+                    return Err(Delay::Receipts);
+                }
+                _ => {
+                    job.may_have_run = false;
+                    if !ledger.admits(&sending, senders) {
+                        hooks::probe("store: a write waited for room for its receipt");
+                        return Err(Delay::Receipts);
+                    }
+                    return if job.is_wide() { Err(Delay::Costly) } else { Ok(None) };
+                }
+            };
+        job.may_have_run = true;
         hooks::probe("store: a write was answered from its receipt");
         let Counters { receipts_replayed, receipts_forgotten, .. } = &self.shared.counters;
         count(if receipt == Receipt::Forgotten { receipts_forgotten } else { receipts_replayed }, 1);
@@ -141,9 +160,37 @@ impl<O: Operation> Ownership<O> {
         Ok(Some(dependency.max(queues.newest_batch(job))))
     }
 
+    /// S54, for a job that is about to stage its changes. Returns whether its reply makes it count as a put.
+    ///
+    /// S112: in a tight pool, a reply may try the reserve once, and only for what the job frees and one sheet more.
+    #[inline]
+    pub fn make_sure_of_receipt(
+        &self,
+        queues: &mut Queues<O>,
+        job: &Job<O>,
+        freed_bytes: usize,
+    ) -> Result<bool, Refusal> {
+        let Some(ledger) = queues.receipts.ledger().filter(|_| job.has_sender) else { return Ok(false) };
+        let (bytes, is_tight) = (job.work.reply().map_or(0, |it| it.len()), || self.shared.site.is_tight());
+        // Its sender then asks again, without the reads whose replies it carries.
+        if bytes > TRIFLING_BYTES && job.work.reply_if_refused().is_some() && is_tight() {
+            return Err(Refusal::NoRoomForReply);
+        }
+        if !ledger.needs_annex(bytes) {
+            return Ok(false);
+        }
+        let may_borrow = !job.was_undone && ledger.fits_a_sheet(bytes.saturating_sub(freed_bytes));
+        ledger.can_annex(bytes).then(|| !may_borrow && is_tight()).ok_or(Refusal::NoRoomForReply)
+    }
+
     /// For a job that has been executed or refused. Returns the batch that it must now wait for.
     #[inline]
-    pub fn issue_receipt(&self, queues: &mut Queues<O>, job: &Job<O>, dependency: Dependency) -> Dependency {
+    pub fn issue_receipt(
+        &self,
+        queues: &mut Queues<O>,
+        job: &mut Job<O>,
+        dependency: Dependency,
+    ) -> Dependency {
         match job.sending().filter(|_| !job.may_have_run) {
             None => dependency,
             Some(sending) => self.issue_for(queues, job, sending, dependency),
@@ -154,29 +201,37 @@ impl<O: Operation> Ownership<O> {
     fn issue_for(
         &self,
         queues: &mut Queues<O>,
-        job: &Job<O>,
+        job: &mut Job<O>,
         sending: Sending,
         dependency: Dependency,
     ) -> Dependency {
         let ledger = queues.receipts.ledger().expect("the job has looked for its receipt");
-        // S10: a batch with no puts may take from the reserve, which is not for replies.
-        let is_too_long = |bytes| {
-            bytes > SHORT_REPLY_BYTES
-                && (!ledger.can_spare(bytes) || !job.puts && self.shared.site.is_tight())
+        if let Some(reply) = job.refusal.as_ref().and_then(|_| job.work.reply_if_refused()) {
+            (job.refusal, job.puts) = (None, false);
+            job.work.replay(Receipt::Reply(reply.into()));
+        }
+        let receipt = match (&job.refusal, job.refusal.is_none().then(|| job.work.reply()).flatten()) {
+            (Some(refusal), _) => Receipt::Refusal(refusal.to_string()),
+            (None, None) => return dependency,
+            (None, Some(reply)) if !ledger.needs_annex(reply.len()) => {
+                Receipt::Reply(Bytes::copy_from_slice(&reply))
+            }
+            (None, Some(reply)) => {
+                // S10: one that changed nothing frees nothing, and gets none of the reserve.
+                let is_worth_it = dependency == Dependency::Staged || !self.shared.site.is_tight();
+                let bytes = reply.len();
+                if is_worth_it
+                    && !hooks::sabotaged("S54")
+                    && let Some(receipt) = ledger.annex(&sending, Bytes::copy_from_slice(&reply))
+                {
+                    ledger.issue(&sending, receipt, Dependency::Staged);
+                    queues.staged.bytes += bytes;
+                    return Dependency::Staged;
+                }
+                Receipt::Forgotten
+            }
         };
-        let abridge = || {
-            let reply = job.work.abridged_reply().filter(|reply| !is_too_long(reply.len()));
-            reply.map_or(Receipt::Forgotten, |reply| Receipt::Reply(reply.into()))
-        };
-        let receipt = match &job.refusal {
-            Some(refusal) => Receipt::Refusal(refusal.to_string()),
-            None if is_too_long(job.work.reply_bytes()) => abridge(),
-            None => match job.work.reply() {
-                Some(reply) if is_too_long(reply.len()) => abridge(),
-                Some(reply) => Receipt::Reply(Bytes::copy_from_slice(&reply)),
-                None => return dependency,
-            },
-        };
+        let receipt = Written::Whole(receipt);
         let bytes = sheet::length_of(&receipt);
         if dependency == Dependency::None && ledger.can_leave_loose(bytes) {
             if !hooks::sabotaged("S18.loose") {
@@ -204,23 +259,61 @@ impl<O: Operation> Ownership<O> {
         !queues.staged.writes.is_empty()
     }
 
-    /// The jobs that wait for them go on once they are here.
+    /// Gets what a job has just lacked: the receipts, a reply from the annex, or room. Those that wait then try again.
     pub fn read_receipts(self: &Rc<Self>, partition: &Rc<Partition>, receipts: &mut Receipts) {
-        if !matches!(receipts, Receipts::Unread) {
-            return;
+        match receipts {
+            Receipts::Unread => *receipts = Receipts::Reading,
+            Receipts::Read(ledger) if !ledger.is_attended => ledger.is_attended = true,
+            _ => return,
         }
-        *receipts = Receipts::Reading;
         let (ownership, partition) = (self.clone(), partition.clone());
+        let edition = self.shared.senders.borrow().edition;
         spawn(async move {
-            let reads = join_all(sheet::keys().map(|key| ownership.read_sheet(&partition, key)));
             let departure = ownership.progressed.until(|| ownership.standing.get() == Standing::Absent);
-            let Either::Left((sheets, _)) = select(pin!(reads), pin!(departure)).await else { return };
-            let shared = &ownership.shared;
-            let unknown_until_ms =
-                shared.clock.time().latest_ms.saturating_add(RECEIPT_LIFE.as_millis() as u64);
-            let ledger = Ledger::new(sheets, shared.site.limits().value_bytes, unknown_until_ms);
-            ownership.end_reading_receipts(&partition, Box::new(ledger));
+            let attending = ownership.attend_to_receipts(&partition, edition);
+            if let Either::Left(_) = select(pin!(attending), pin!(departure)).await {
+                ownership.end_reading_receipts(&partition);
+            }
         });
+    }
+
+    /// `edition` is that of the senders when the first job began to wait.
+    async fn attend_to_receipts(&self, partition: &Partition, edition: u64) {
+        let wanted = self.queues.borrow_mut().receipts.ledger().map(|it| std::mem::take(&mut it.wanted));
+        let Some(wanted) = wanted else {
+            let ledger = Box::new(self.read_ledger(partition).await);
+            let queues = &mut *self.queues.borrow_mut();
+            return (queues.receipts, queues.obstacle) = (Receipts::Read(ledger), None);
+        };
+        if wanted.is_empty() {
+            let has_news = self.shared.senders.borrow().has_news.clone();
+            timeout(TICK, has_news.until(|| self.shared.senders.borrow().edition != edition)).await;
+        }
+        let receipts = join_all(wanted.iter().map(|&(_, place)| self.read_annexed(partition, place))).await;
+        let queues = &mut *self.queues.borrow_mut();
+        let ledger = queues.receipts.ledger().expect("it stays once it has been read");
+        wanted.into_iter().zip(receipts).for_each(|((id, place), it)| ledger.note_read(id, place, it));
+        ledger.is_attended = false;
+    }
+
+    async fn read_ledger(&self, partition: &Partition) -> Ledger {
+        let keys = sheet::keys().chain([annex::RANGE_KEY]);
+        let mut sheets = join_all(keys.map(|key| self.read_sheet(partition, key))).await;
+        let value_bytes = self.shared.site.limits().value_bytes;
+        let annex = Annex::new(sheets.pop().expect("its range was read last"), value_bytes);
+        let unknown_until_ms =
+            self.shared.clock.time().latest_ms.saturating_add(RECEIPT_LIFE.as_millis() as u64);
+        Ledger::new(sheets, annex, value_bytes, unknown_until_ms)
+    }
+
+    async fn read_annexed(&self, partition: &Partition, place: Place) -> Receipt {
+        hooks::probe("store: a reply was read from the annex");
+        let mut reply = Vec::new();
+        for part in place.parts() {
+            let Ok(Some(bytes)) = self.read_sheet(partition, annex::key(part)).await else { break };
+            reply.extend_from_slice(&bytes);
+        }
+        place.receipt(reply)
     }
 
     /// Fails only if it is damaged.

@@ -1,6 +1,9 @@
 //! How far each sender has acknowledged its receipts. To forget that only makes them last longer.
 
+use std::rc::Rc;
+
 use rustc_hash::FxHashMap;
+use tenure_host::Signal;
 
 /// When this many senders have been heard from, those not heard from since the last time are forgotten.
 const GENERATION: usize = 28_000;
@@ -9,6 +12,9 @@ const GENERATION: usize = 28_000;
 pub(crate) struct Senders {
     young: FxHashMap<u64, u64>,
     old: FxHashMap<u64, u64>,
+    /// Counts the acknowledgements that said something new.
+    pub edition: u64,
+    pub has_news: Rc<Signal>,
 }
 
 impl Senders {
@@ -17,10 +23,18 @@ impl Senders {
             self.old = std::mem::take(&mut self.young);
         }
         let known = self.young.entry(sender).or_insert_with(|| self.old.remove(&sender).unwrap_or(0));
-        *known = answered_below.max(*known);
+        if answered_below > *known {
+            *known = answered_below;
+            self.edition += 1;
+            self.has_news.notify();
+        }
+    }
+
+    pub fn answered_below(&self, sender: u64) -> u64 {
+        self.young.get(&sender).or_else(|| self.old.get(&sender)).copied().unwrap_or(0)
     }
 
     pub fn has_acknowledged(&self, sender: u64, number: u64) -> bool {
-        self.young.get(&sender).or_else(|| self.old.get(&sender)).is_some_and(|&below| number < below)
+        number < self.answered_below(sender)
     }
 }

@@ -7,10 +7,10 @@ use tenure_store::{Outcome, Refusal};
 
 use crate::rig::{SEGMENT_BYTES, Worker, eventually, with_pool};
 
-const NEEDLE: &[u8] = b"a value whose record will rot";
+pub const NEEDLE: &[u8] = b"a value whose record will rot";
 
 /// Spoils the byte that lies `distance` from the start of [`NEEDLE`].
-async fn spoil_near_the_record(pool: &Pool, distance: isize) {
+pub async fn spoil_near_the_record(pool: &Pool, distance: isize) {
     let member = pool.seats(0)[0];
     for index in 0..pool.segment_count(member) {
         let address = pool.segment_address(member, index);
@@ -24,16 +24,16 @@ async fn spoil_near_the_record(pool: &Pool, distance: isize) {
 }
 
 /// The byte before a value belongs to its record's head.
-async fn spoil_the_record(pool: &Pool) {
+pub async fn spoil_the_record(pool: &Pool) {
     spoil_near_the_record(pool, -1).await;
 }
 
-async fn is_damaged(worker: &Worker, key: u32) -> bool {
+pub async fn is_damaged(worker: &Worker, key: u32) -> bool {
     matches!(worker.get(key).await, Err(Outcome::Refused(Refusal::Broken(_))))
 }
 
 /// Writes `fillers` until a checkpoint has covered everything that was written before.
-async fn checkpoint(worker: &Worker, fillers: &mut impl Iterator<Item = u32>) {
+pub async fn checkpoint(worker: &Worker, fillers: &mut impl Iterator<Item = u32>) {
     let before = worker.store.stats().checkpoints;
     while worker.store.stats().checkpoints < before + 2 {
         worker.set(fillers.next().unwrap(), Some(vec![0])).await.unwrap();

@@ -8,11 +8,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tempfile::TempDir;
+use tenure_collections::Collection;
 use tenure_host::sleep;
 use tenure_memory::testing::TestNode;
 use tenure_partition::{accept_loss, format_member, lacks_data, survey};
 use tenure_pool::{AdminError, MemberId};
-use tenure_store::Standing;
+use tenure_store::{Access, Keys, Standing};
 
 use crate::rig::{Rig, Worker, eventually, with_members};
 
@@ -170,6 +171,55 @@ fn after_a_cut_two_lost_disks_cost_only_partitions_that_lay_on_both() {
             expect(&rig, may_have).await;
         });
     }
+}
+
+/// Gives each of these fields a value that has a page to itself.
+async fn set_fields(worker: &Worker, fields: &'static [u8], version: u8) {
+    let set = move |keys: &mut Keys<'_>| {
+        let old = keys.get(0).map(|entry| Collection::open(entry.value, keys));
+        let update = old.unwrap_or_else(|| Ok(Collection::new(keys))).and_then(|mut collection| {
+            fields.iter().try_for_each(|&field| collection.put(0, &[field], &[version; 3000]).map(drop))?;
+            collection.finish()
+        });
+        update.into_iter().for_each(|update| keys.put_collection(0, 2, None, update));
+        Vec::new()
+    };
+    worker.run(&[0], Access::Update, set).await.unwrap();
+}
+
+/// S82. Of the log's three runs, the second is on the two members that are lost.
+#[test]
+fn a_collection_is_not_put_together_from_both_sides_of_a_hole() {
+    with_members(4, 128, 1, async move |mut rig| {
+        let (owner, lost) = (rig.owner(0, 1 << 20).await, [0, 2]);
+        // So that no checkpoint falls due among those runs.
+        while owner.store.stats().checkpoints == 0 {
+            owner.set(1, Some(vec![0])).await.unwrap();
+        }
+        for (stopped, fields, version) in [(&[2][..], &b"abc"[..], 1), (&[1, 3], b"a", 2), (&[0], b"b", 3)] {
+            stopped.iter().for_each(|&it| rig.nodes[it].stop());
+            // Twice, so that a value is back in a page of its first number.
+            set_fields(&owner, fields, version).await;
+            set_fields(&owner, fields, version).await;
+            stopped.iter().for_each(|&it| rig.nodes[it].restart());
+            eventually("a whole pool", async || survey(&owner.pool).await.is_whole()).await;
+        }
+        owner.store.release(0).await.unwrap();
+        drop(owner);
+        lost.iter().for_each(|&it| replace_disk(&mut rig.nodes[it as usize], TempDir::new().unwrap()));
+        for member in lost {
+            accept(&rig, member).await.unwrap();
+        }
+        rig.check().await;
+        let versions = |keys: &mut Keys<'_>| {
+            let Some(entry) = keys.get(0) else { return Vec::new() };
+            let collection = Collection::open(entry.value, keys).unwrap();
+            vec![b"abc".iter().map(|&field| Some(collection.get(0, &[field]).ok()??[0])).collect()]
+        };
+        let found = rig.owner(1, 1 << 20).await.run(&[0], Access::Read, versions).await.unwrap();
+        let states = [[1, 1, 1], [2, 1, 1], [2, 3, 1]].map(|state| Some(state.to_vec()));
+        assert!(found.iter().all(|found| states.contains(found)), "{found:?}");
+    });
 }
 
 /// The first loss raised its epoch, and the second leaves no trace of that.

@@ -4,6 +4,7 @@ mod capacity;
 mod collisions;
 mod counters;
 mod damage;
+mod expiries;
 mod fairness;
 mod floods;
 mod frames;

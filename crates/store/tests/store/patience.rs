@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::future::join;
 use tenure_host::timeout;
 use tenure_pool::{Health, MemberId};
-use tenure_store::{Access, Outcome};
+use tenure_store::{Access, BUDGET_TIME, Keys, Outcome, Refusal};
 
 use crate::rig::{eventually, with_pool};
 
@@ -48,5 +48,25 @@ fn a_receiver_that_the_seats_already_name_does_not_wait_for_a_giver() {
         let again = timeout(patience / 4, receiver.store.receive(0, patience, || true)).await;
         let error = again.expect("it does not wait").unwrap_err();
         assert!(error.to_string().contains("other than this worker"), "{error}");
+    });
+}
+
+#[test]
+fn the_budget_counts_only_the_time_for_which_a_job_has_run() {
+    with_pool(100, 1, async |rig| {
+        let owner = rig.owner(0, 0).await;
+        let in_three_slices = |slice: fn(&mut Keys<'_>)| {
+            owner.run(&[0], Access::Read, move |keys| {
+                let done = keys.resume().map_or(0, |done| *done);
+                if done < 2 {
+                    slice(keys);
+                    keys.suspend(Box::new(done + 1));
+                }
+                Vec::new()
+            })
+        };
+        assert_eq!(in_three_slices(|_| std::thread::sleep(BUDGET_TIME / 2)).await, Ok(Vec::new()));
+        let elsewhere = in_three_slices(|keys| keys.charge(BUDGET_TIME / 2));
+        assert_eq!(elsewhere.await, Err(Outcome::Refused(Refusal::TooSlow)));
     });
 }

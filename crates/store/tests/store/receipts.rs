@@ -6,6 +6,7 @@ use futures_util::future::join_all;
 use tenure_host::{sleep, wall_ms};
 use tenure_store::{Access, Outcome, Refusal, Sending};
 
+use crate::damage::{NEEDLE, checkpoint, spoil_near_the_record};
 use crate::rig::{Values, Worker, eventually, with_pool};
 
 /// What the rig makes of a forgotten receipt.
@@ -42,20 +43,104 @@ fn found(value: &[u8]) -> Result<Values, Outcome> {
 }
 
 #[test]
-fn a_reply_that_is_too_long_to_keep_is_forgotten_and_its_write_does_not_run_again() {
-    with_pool(100, 1, async |rig| {
-        let (owner, values) = (rig.owner(0, 0).await, [vec![1; 60_000], vec![2; 100_000]]);
-        let sendings = [sending(1, 1), sending(1, 2)];
-        for key in 0..2 {
-            owner.set(key as u32, Some(values[key].clone())).await.unwrap();
-            assert!(swap(&owner, sendings[key], key as u32, None).await == found(&values[key]));
+fn a_reply_of_any_length_is_kept_and_its_write_does_not_run_again() {
+    with_pool(1000, 1, async |rig| {
+        let (owner, lengths) = (rig.owner(0, 0).await, [60_000, 100_000, 700_001]);
+        let reply = move |key: usize| Vec::from_iter((key..).map(|at| (at % 251) as u8).take(lengths[key]));
+        let sendings = [1, 2, 3].map(|number| sending(1, number));
+        for (key, sending) in sendings.into_iter().enumerate() {
+            owner.set(key as u32, Some(vec![1])).await.unwrap();
+            owner.sending.set(Some(sending));
+            let pop = owner.run(&[key as u32], Access::Update, move |keys| {
+                keys.delete(0);
+                vec![Some(reply(key))]
+            });
+            assert!(pop.await == found(&reply(key)));
             owner.set(key as u32, Some(vec![3])).await.unwrap();
         }
+        for heir in 1..3 {
+            let heir = rig.owner(heir, 0).await;
+            for key in [0, 1, 2, 2] {
+                assert!(swap(&heir, again(sendings[key]), key as u32, None).await == found(&reply(key)));
+                assert_eq!(heir.get(key as u32).await, found(&[3]));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_full_pool_saves_a_long_reply_only_for_a_write_that_frees_as_much() {
+    with_pool(2000, 1, async |rig| {
+        let (owner, long) = (rig.owner(0, 0).await, || vec![7; 70_000]);
+        owner.set(0, Some(vec![1])).await.unwrap();
+        owner.set(1, Some(long())).await.unwrap();
+        let mut key = 2;
+        while owner.set(key, Some(vec![7; 20_000])).await != Err(Outcome::Refused(Refusal::Full)) {
+            key += 1;
+        }
+        let delete = |key: u32| {
+            owner.sending.set(Some(sending(1, key.into())));
+            owner.run(&[key], Access::Update, move |keys| {
+                keys.delete(0);
+                vec![Some(long())]
+            })
+        };
+        assert!(delete(0).await == Err(Outcome::Refused(Refusal::Full)));
+        assert!(delete(1).await == found(&long()));
+    });
+}
+
+#[test]
+fn replies_that_are_more_than_the_sheets_hold_are_all_kept() {
+    with_pool(2000, 1, async |rig| {
+        let (owner, first) = (rig.owner(0, 1 << 20).await, sending(1, 0));
+        let (sent, value) = (|number| Sending { number, ..first }, |number: u64| vec![number as u8; 10_000]);
+        owner.set(0, Some(value(0))).await.unwrap();
+        for number in 0..250 {
+            swap(&owner, sent(number), 0, Some(value(number + 1))).await.unwrap();
+        }
         let heir = rig.owner(1, 0).await;
-        assert!(swap(&heir, again(sendings[0]), 0, None).await == found(&values[0]));
-        assert_eq!(swap(&heir, again(sendings[1]), 1, None).await, FORGOTTEN);
-        assert_eq!((heir.store.stats().receipts_replayed, heir.store.stats().receipts_forgotten), (1, 1));
-        assert_eq!([heir.get(0).await, heir.get(1).await], [found(&[3]), found(&[3])]);
+        let replies = join_all((0..250).map(|number| swap(&heir, again(sent(number)), 0, None))).await;
+        assert!((0..).zip(replies).all(|(number, reply)| reply == found(&value(number))));
+    });
+}
+
+#[test]
+fn a_sender_that_is_far_ahead_of_its_acknowledgements_is_held_back_and_loses_no_receipt() {
+    with_pool(2000, 1, async |rig| {
+        let (owner, value) = (rig.owner(0, 1 << 20).await, vec![7; 128]);
+        // These never grow old, however slow the test is.
+        let sent = |number| Sending { first_sent_ms: u64::MAX, ..sending(1, number) };
+        let (mut done, write) = (0, |number| swap(&owner, sent(number), 0, Some(value.clone())));
+        owner.set(0, Some(value.clone())).await.unwrap();
+        while done % 1000 == 0 && done < 20_000 {
+            done += join_all((done..done + 1000).map(write)).await.iter().flatten().count() as u64;
+        }
+        assert!((5000..20_000).contains(&done), "{done}");
+        assert_eq!(swap(&owner, again(sent(0)), 0, None).await, found(&value));
+        assert_eq!(swap(&owner, sending(2, 0), 1, Some(vec![1])).await, found(&[]));
+        let waiting = write(done);
+        owner.store.acknowledge(1, done - 1000);
+        assert_eq!(waiting.await, found(&value));
+    });
+}
+
+#[test]
+fn a_write_whose_receipt_has_rotted_does_not_run_again_however_fast_its_senders_clock_is() {
+    with_pool(100, 1, async |rig| {
+        let owner = rig.owner(0, 1 << 20).await;
+        let fast = Sending { first_sent_ms: wall_ms() + 3_600_000, ..sending(1, 1) };
+        owner.sending.set(Some(fast));
+        let write = owner.run(&[0], Access::Update, |keys| {
+            keys.put(0, 0, None, vec![1].into());
+            vec![Some(NEEDLE.into())]
+        });
+        write.await.unwrap();
+        checkpoint(&owner, &mut (1..)).await;
+        spoil_near_the_record(&owner.pool, 0).await;
+        let heir = rig.owner(1, 0).await;
+        assert_eq!(swap(&heir, again(fast), 0, None).await, FORGOTTEN);
+        assert_eq!(heir.get(0).await, found(&[1]));
     });
 }
 
@@ -85,10 +170,23 @@ fn of_more_senders_than_fit_the_oldest_are_forgotten_and_none_runs_twice() {
 
 #[test]
 fn acknowledged_receipts_give_their_space_back() {
-    with_pool(200, 1, async |rig| {
-        let owner = rig.owner(0, 0).await;
+    give_their_space_back(50_000, 200, false);
+}
+
+#[test]
+fn an_heir_gives_the_space_of_the_annex_back() {
+    give_their_space_back(100_000, 400, true);
+}
+
+fn give_their_space_back(reply_bytes: usize, segments: u64, has_heir: bool) {
+    with_pool(segments, 1, async move |rig| {
+        let mut owner = rig.owner(0, 0).await;
         for number in 0..10 {
-            swap(&owner, sending(1, number), 0, Some(vec![7; 50_000])).await.unwrap();
+            swap(&owner, sending(1, number), 0, Some(vec![7; reply_bytes])).await.unwrap();
+        }
+        if has_heir {
+            owner = rig.owner(1, 0).await;
+            swap(&owner, sending(2, 0), 1, None).await.unwrap();
         }
         let live_bytes_after_a_cycle = async || {
             let checkpoints = owner.store.stats().checkpoints;

@@ -3,7 +3,9 @@
 use std::io::{self, Write};
 
 use anyhow::{Result, bail, ensure};
-use tenure_partition::{accept_loss, format_member, lacks_data, mend_values, migrate, migrate_laggard};
+use tenure_partition::{
+    accept_loss, format_member, give_up_last_writes, lacks_data, mend_values, migrate, migrate_laggard,
+};
 use tenure_pool::{MemberId, Migration, MigrationOptions, Pool, PoolError};
 
 use crate::flags::{self, PoolArgs};
@@ -52,10 +54,16 @@ pub fn run(args: Args) -> Result<()> {
     migrate_without(losses[0].clone(), &args)?;
     let listed = Vec::from_iter(args.pool.addresses().iter().chain(&args.address).cloned());
     for done in 0..losses.len() {
-        let (losses, listed) = (losses[done..].to_vec(), listed.clone());
+        let (losses, listed) = (losses.clone(), listed.clone());
         let (tls, secrets) = (args.pool.tls()?, args.pool.secret.load()?);
         flags::with_pool(tls, args.pool.wanted(), args.pool.addresses(), secrets, async move |pool| {
-            accept_first(&pool, &losses, &listed).await
+            // Those that are done too, since an old disk of a pool of two copies gets no new entry.
+            losses
+                .iter()
+                .filter(|(_, address)| address.is_some())
+                .for_each(|(member, _)| pool.declare(*member));
+            pool.insist_on_one_side().await?;
+            accept_first(&pool, &losses[done..], &listed).await
         })?;
     }
     Ok(())
@@ -76,14 +84,23 @@ async fn accept_first(pool: &Pool, losses: &[Loss], listed: &[String]) -> Result
             )?);
         }
     }
+    if let Some(partner) = give_up_last_writes(pool, member).await? {
+        return Ok(writeln!(
+            io::stdout(),
+            "Any last writes that memory node {member} lacks are given up. Run `tenure repair --lost {partner}`."
+        )?);
+    }
     for (other, address) in later {
         if let Some(address) = address {
             pool.look_for_replacement(*other, address).await?;
         }
     }
     migrate_laggard(pool, member, true).await?;
-    let accepted =
-        tenure_pool::accept_loss(pool, member, address, lacks_data, format_member, accept_loss).await;
+    let salvage = async |pool: &Pool, lost| {
+        pool.raise_generation(lost).await?;
+        accept_loss(pool, lost).await
+    };
+    let accepted = tenure_pool::accept_loss(pool, member, address, lacks_data, format_member, salvage).await;
     let is_absent = |&other: &MemberId| {
         other != member && matches!(pool.failure(other), Some(PoolError::Unreachable { .. }))
     };

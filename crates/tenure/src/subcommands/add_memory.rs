@@ -23,7 +23,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    args.patience.await_pool(&args.pool)?;
     args.pool.with_pool(async move |pool| {
+        pool.insist_on_one_side().await?;
         let addresses = args.address.0;
         args.patience.retry(async || tenure_partition::insist_on_room_at(&pool, &addresses).await).await?;
         for address in &addresses {

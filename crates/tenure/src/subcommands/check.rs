@@ -21,6 +21,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let (report, copies) = args.pool.with_pool(async |pool| {
+        pool.keep_to_one_side();
         insist_on_answers(&pool, pool.members()).await?;
         Ok((tenure_partition::check(&pool).await?, pool.layout().copies))
     })?;

@@ -1,7 +1,6 @@
 //! `tenure compute`.
 
 use std::net::{SocketAddr, UdpSocket};
-use std::path::PathBuf;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -11,7 +10,7 @@ use tenure_compute::{Config, Handle, Process};
 use tenure_store::Policy;
 use tenure_tls::Tls;
 
-use crate::exposure::ListenerTlsArgs;
+use crate::exposure::{ListenerTlsArgs, LoginArgs, Logins};
 use crate::flags::{self, PoolArgs};
 use crate::{exposure, process};
 
@@ -37,18 +36,8 @@ pub struct Args {
     /// The address that clients and peers are sent to [default: --listen]
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     advertise: Option<String>,
-    /// A file with the clients' password. Each further line is accepted too, and changes apply within a second
-    #[arg(long, value_name = "FILE")]
-    password_file: Option<PathBuf>,
-    /// As --password-file, for those who may also use FLUSHALL, FLUSHDB, SLOWLOG, CLIENT LIST and CLIENT KILL
-    #[arg(long, value_name = "FILE")]
-    admin_password_file: Option<PathBuf>,
-    /// A file of users and their rights, in Valkey's ACL syntax. Changes apply within two seconds
-    #[arg(long, value_name = "FILE")]
-    acl_file: Option<PathBuf>,
-    /// Allow listening beyond loopback without --password-file
-    #[arg(long)]
-    no_password: bool,
+    #[command(flatten)]
+    logins: LoginArgs,
     /// Also serve any key here, for clients with no cluster support
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     any_key_listen: Option<String>,
@@ -72,6 +61,7 @@ impl Args {
 enum CachePolicy {
     /// Values, per-key shortcuts and index pages, as the traffic rewards them
     Adaptive,
+    // These gain nothing, and are the baselines of journal/cache.md: 0.55 and 0.67 verbs a read, against 0.42.
     /// Values and per-key shortcuts
     NoPages,
     ValuesOnly,
@@ -119,12 +109,10 @@ pub fn run(args: Args) -> Result<()> {
 
 fn configure(args: &Args) -> Result<Config> {
     let secrets = args.pool.secret.load()?;
-    let passwords = flags::load_secrets(args.password_file.as_deref())?;
     args.client_ports()
         .chain(&args.metrics_listen)
         .try_for_each(|listen| exposure::require_secret(listen, &secrets))?;
-    let acl =
-        exposure::load_acl(args.acl_file.as_deref(), &passwords, args.client_ports(), args.no_password)?;
+    let Logins { passwords, admin_passwords, acl } = args.logins.load(args.client_ports())?;
     let advertise_is_indirect = args.advertise.as_ref().is_some_and(|advertise| *advertise != args.listen);
     let advertise =
         args.advertise.clone().map_or_else(|| reachable_address(&args.listen, &args.pool.addresses()), Ok)?;
@@ -142,7 +130,7 @@ fn configure(args: &Args) -> Result<Config> {
         secrets,
         passwords,
         acl,
-        admin_passwords: flags::load_secrets(args.admin_password_file.as_deref())?,
+        admin_passwords,
         slowlog_threshold: args.slowlog_threshold,
         cache_bytes: args.cache as usize,
         threads: args.threads.into(),

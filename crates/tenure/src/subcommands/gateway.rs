@@ -8,7 +8,7 @@ use tenure_gateway::Config;
 use tenure_host::{Mailbox, is_path};
 use tenure_tls::{Tls, TrustArgs};
 
-use crate::exposure::{self, ListenerTlsArgs};
+use crate::exposure::{self, ListenerTlsArgs, LoginArgs, Logins};
 use crate::{flags, process};
 
 /// Three failed checks, 2 s apart, and time for the news to spread.
@@ -20,29 +20,19 @@ pub struct Args {
     #[arg(long, value_name = "ADDR,...", default_value = "127.0.0.1:6379", value_delimiter = ',', value_parser = address_or_path)]
     listen: Vec<String>,
     /// Some compute nodes: best, a name that outlives them
-    #[arg(long, value_name = "HOST:PORT,...", required = true, value_delimiter = ',', value_parser = flags::address)]
-    cluster: Vec<String>,
+    #[arg(long, value_name = "HOST:PORT,...", required = true, value_delimiter = ',', value_parser = flags::addresses)]
+    cluster: Vec<flags::Addresses>,
     /// The address that cluster clients are sent to [default: the one that each came to]
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     advertise: Option<String>,
-    /// A file with the clients' password. Each further line is accepted too, and changes apply within a second
-    #[arg(long, value_name = "FILE")]
-    password_file: Option<PathBuf>,
-    /// As --password-file, for those who may also use FLUSHALL, FLUSHDB, SLOWLOG, CLIENT LIST and CLIENT KILL
-    #[arg(long, value_name = "FILE")]
-    admin_password_file: Option<PathBuf>,
-    /// A file of users and their rights, in Valkey's ACL syntax. Changes apply within two seconds
-    #[arg(long, value_name = "FILE")]
-    acl_file: Option<PathBuf>,
+    #[command(flatten)]
+    logins: LoginArgs,
     /// The user that the gateway is to the cluster. It needs all keys, channels and commands
     #[arg(long, value_name = "NAME", default_value = "default")]
     cluster_user: String,
     /// A file with the password that the gateway gives to the cluster [default: --password-file]
     #[arg(long, value_name = "FILE")]
     cluster_password_file: Option<PathBuf>,
-    /// Allow listening beyond loopback without --password-file
-    #[arg(long)]
-    no_password: bool,
     /// Serve Prometheus metrics and health checks here, over HTTP
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     metrics_listen: Option<String>,
@@ -84,25 +74,26 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn configure(args: &Args) -> Result<Config> {
+    let cluster = Vec::from_iter(args.cluster.iter().flat_map(|machine| machine.0.clone()));
     ensure!(
-        args.listen.iter().all(|listen| !args.cluster.contains(listen)),
+        args.listen.iter().all(|listen| !cluster.contains(listen)),
         "--cluster names the gateway itself: give the addresses of compute nodes"
     );
+    let Logins { passwords, admin_passwords, acl } = args.logins.load(&args.listen)?;
     let mut config = Config {
         advertise: args.advertise.clone(),
-        passwords: flags::load_secrets(args.password_file.as_deref())?,
-        admin_passwords: flags::load_secrets(args.admin_password_file.as_deref())?,
+        passwords,
+        admin_passwords,
+        acl,
         metrics_listen: args.metrics_listen.clone(),
         slowlog_threshold: args.slowlog_threshold,
-        ..Config::new(args.listen.clone(), args.cluster.clone())
+        ..Config::new(args.listen.clone(), cluster)
     };
     config.login.passwords = match args.cluster_password_file.as_deref() {
         None => config.passwords.clone(),
         file => flags::load_secrets(file)?,
     };
     config.login.user.clone_from(&args.cluster_user);
-    config.acl =
-        exposure::load_acl(args.acl_file.as_deref(), &config.passwords, &args.listen, args.no_password)?;
     for listen in &args.listen {
         if !exposure::is_loopback(listen)? {
             config.balancer_notice = BALANCER_NOTICE;

@@ -43,6 +43,7 @@ pub fn run(args: Args) -> Result<()> {
         let migrated = args.patience.retry(attempt).await?;
         let pool = Pool::open_now(&addresses, &secrets).await?;
         insist_on(&pool, wanted, rename)?;
+        pool.insist_on_one_side().await?;
         insist_on_readers(&pool).await?;
         let is_renamed = match rename {
             Some(name) => pool.rename(name).await?,

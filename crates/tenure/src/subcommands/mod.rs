@@ -39,7 +39,7 @@ pub enum Subcommand {
     Check(check::Args),
     /// Add a memory node to a running pool
     AddMemory(add_memory::Args),
-    /// Tell a running cluster that a memory node has a new address
+    /// Declare that a memory node has a new address, and its old directory is gone for good
     MoveMemory(move_memory::Args),
     /// Give a second copy to all that lacks one; declare a memory node lost, or drain one
     Repair(repair::Args),

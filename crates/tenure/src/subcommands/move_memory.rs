@@ -20,13 +20,17 @@ pub struct Args {
 
 pub fn run(mut args: Args) -> Result<()> {
     args.pool.pool.push(args.address.clone());
-    args.pool.with_pool(async move |pool| {
-        let check = async || tenure_partition::insist_on_room_after_moves(&pool).await;
-        for address in &args.address.0 {
-            let member =
-                args.patience.retry(async || tenure_pool::set_address(&pool, address, check).await).await?;
-            writeln!(io::stdout(), "Memory node {member} is now at {address}.")?;
-        }
-        Ok(())
-    })
+    for address in args.address.0 {
+        let wanted = address.clone();
+        let member = args.patience.reopening(&args.pool, async move |pool| {
+            let check = async || tenure_partition::insist_on_room_after_moves(pool).await;
+            tenure_pool::set_address(pool, &wanted, check).await
+        })?;
+        writeln!(io::stdout(), "Memory node {member} is now at {address}.")?;
+    }
+    Ok(writeln!(
+        io::stdout(),
+        "This declares the old directory gone for good: erase it, and correct --pool wherever it is set. To copy a pool, \
+         restore a backup instead."
+    )?)
 }

@@ -59,7 +59,9 @@ fn after(text: &str) -> Result<After> {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    args.patience.await_pool(&args.pool)?;
     args.pool.with_pool(async move |pool| {
+        pool.keep_to_one_side();
         if let Some(after) = args.after {
             leave_order(&pool, after).await?;
         }

@@ -21,7 +21,13 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let trust = args.pool.trust.load()?;
     args.pool.with_pool(async move |pool| {
-        let survey = Surveyor::new(pool, &args.survey, trust)?.survey().await;
+        pool.keep_to_one_side();
+        let survey = Surveyor::new(pool.clone(), &args.survey, trust)?.survey().await;
+        for member in pool.unrecorded_members().into_iter().filter(|_| !args.json) {
+            tracing::warn!(
+                "memory node {member} does not answer at its recorded address. If it has moved, run `tenure move-memory`"
+            );
+        }
         let text = if args.json { serde_json::to_string_pretty(&survey)? } else { survey.to_string() };
         Ok(writeln!(io::stdout(), "{}", text.trim_end())?)
     })

@@ -29,6 +29,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let trust = args.pool.trust.load()?;
     args.pool.with_pool(async move |pool| {
+        pool.keep_to_one_side();
         let (mut surveyor, mut due) = (Surveyor::new(pool, &args.survey, trust)?, now());
         for _ in 0..args.frames.unwrap_or(u64::MAX) {
             sleep_until(due).await;

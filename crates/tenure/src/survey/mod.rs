@@ -14,7 +14,7 @@ use serde::Serialize;
 use tenure_control::{CellId, Node, Overview, State, View, inspect};
 use tenure_host::sleep;
 use tenure_partition::{Wholeness, exposed_bytes, zone_warning};
-use tenure_pool::{Level, MemberId, Pool};
+use tenure_pool::{Level, MemberId, Orders, Pool};
 use tenure_tls::Trust;
 
 use self::counters::{Counters, HotKey};
@@ -53,6 +53,8 @@ pub struct Survey {
     repairing: bool,
     /// The standing order: how long a memory node may be away before it is declared lost.
     repair_after_seconds: Option<u64>,
+    /// What that order, or a memory node that it gave up, is waiting for.
+    repair_waits: Vec<String>,
     /// Why the way that the pool lies on its hosts allows no stop, if so.
     host_warning: Option<String>,
     /// Few more memory nodes can be added.
@@ -166,6 +168,7 @@ impl Surveyor {
             zones: pool.zones().len(),
             repairing: orders.is_some_and(|orders| orders.open_repair().is_some()),
             repair_after_seconds: orders.and_then(|orders| Some(orders.repair_after()?.as_secs())),
+            repair_waits: repair_waits(pool, orders).await,
             host_warning,
             member_warning: pool.shortage_of_numbers(),
             memory_pairs_in_use: wholeness.pairs_in_use.len(),
@@ -220,6 +223,14 @@ impl Survey {
             && self.fleet_warnings.is_empty()
             && self.partitions.short_of_seats + self.partitions.unchecked == 0
             && self.memory_nodes.iter().all(|node| node.error.is_none());
+    }
+}
+
+async fn repair_waits(pool: &Pool, orders: Option<Orders>) -> Vec<String> {
+    match orders {
+        Some(orders) if orders.repair_after().is_some() => pool.bulletin().await,
+        None if pool.layout().copies > 1 => vec![Orders::OUT_OF_REACH.into()],
+        _ => Vec::new(),
     }
 }
 

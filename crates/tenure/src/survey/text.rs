@@ -61,6 +61,7 @@ impl Display for Survey {
         }
         let errors = self.memory_nodes.iter().filter_map(|node| node.error.as_ref());
         errors
+            .chain(&self.repair_waits)
             .chain(&self.host_warning)
             .chain(&self.member_warning)
             .chain(&self.fleet_warnings)

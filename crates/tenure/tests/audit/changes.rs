@@ -189,13 +189,31 @@ fn of_two_keepers_that_are_down_in_a_larger_pool_neither_is_given_up() {
     is_given_up_only_once_the_other_is_back(0, 1, "Bring back those that are not (1)");
 }
 
+#[derive(Debug, PartialEq)]
+enum Lack {
+    DifferentData,
+    TheSameSegment,
+}
+
 #[test]
 fn an_old_disk_and_an_empty_one_that_lack_different_data_are_repaired() {
+    // Unasked, an owner may begin a segment on nodes 1 and 2 while they catch up. That sets up the other case.
+    assert!((0..3).any(|_| repair_an_old_disk_and_an_empty_one(0) == Lack::DifferentData));
+}
+
+#[test]
+fn an_old_disk_and_an_empty_one_that_lack_the_same_data_wait_for_the_disk_that_has_it() {
+    assert_eq!(repair_an_old_disk_and_an_empty_one(1000), Lack::TheSameSegment);
+}
+
+/// `keys` are written after node 1's disk was copied, with all nodes up. Every key must be there in the end.
+fn repair_an_old_disk_and_an_empty_one(keys: usize) -> Lack {
     let (mut trial, ballast) = start(3);
     let (disk, old_disk) = (trial.fleet.data_directory(Memory(1)), trial.path().join("old-disk"));
     trial.fleet.kill(Memory(1)).unwrap();
     copy_disk(&disk, &old_disk);
     MemoryFault::Crash.end(&mut trial, Memory(1));
+    let anywhere = Ballast::store(&mut trial, 300..300 + keys, 10_000);
     // Written while node 2 is away, so nodes 0 and 1 have it.
     MemoryFault::Cut.begin(&mut trial, Memory(2), &[]);
     let later = Ballast::store(&mut trial, 200..300, 10_000);
@@ -210,11 +228,28 @@ fn an_old_disk_and_an_empty_one_that_lack_different_data_are_repaired() {
             && partitions["short_of_seats"] == 0
             && partitions["unchecked"] == 0
     });
-    MemoryFault::Empty.begin(&mut trial, Memory(2), &[]);
-    trial.repair(&[]);
+    let (disk, full_disk) = (trial.fleet.data_directory(Memory(2)), trial.path().join("full-disk"));
+    trial.fleet.kill(Memory(2)).unwrap();
+    std::fs::rename(&disk, &full_disk).unwrap();
+    std::fs::create_dir(&disk).unwrap();
+    trial.fleet.restart(Memory(2)).unwrap();
+    trial.await_listening(Memory(2));
+    let output = trial.operate(&["repair"]);
+    if !output.status.success() {
+        assert!(says(&output, "needs memory node 2") && says(&output, "nothing was changed"), "{output:?}");
+        assert!(says(&output, "on memory node 1") && says(&output, "on memory node 2"), "{output:?}");
+        destroy(&mut trial, Memory(2));
+        std::fs::rename(&full_disk, &disk).unwrap();
+        trial.fleet.restart(Memory(2)).unwrap();
+        trial.await_listening(Memory(2));
+        succeeds(&trial, &["repair"]);
+    }
+    trial.assert_repaired();
     destroy(&mut trial, Memory(0));
     verify_afresh(&mut trial, &ballast);
     later.verify(&mut trial);
+    anywhere.verify(&mut trial);
+    if output.status.success() { Lack::DifferentData } else { Lack::TheSameSegment }
 }
 
 #[test]

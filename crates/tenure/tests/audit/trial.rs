@@ -157,6 +157,10 @@ impl Trial {
     pub fn repair(&self, flags: &[&str]) {
         let output = self.operate(&[&["repair"], flags].concat());
         assert!(output.status.success(), "repair {flags:?}: {output:?}");
+        self.assert_repaired();
+    }
+
+    pub fn assert_repaired(&self) {
         let status = self.status();
         assert!(status["single_copy_bytes"] == 0 && status["partitions"]["short_of_seats"] == 0, "{status}");
         // The owners say so, but this reads the copies. Under load it can meet one that is being written or freed.

@@ -6,7 +6,7 @@ use std::net::{SocketAddr, TcpStream};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tempfile::TempDir;
 use tenure_fleet::NodeId::{self, Compute, Memory};
-use tenure_fleet::{Client, Config, Fleet, Reply};
+use tenure_fleet::{Client, ClientOptions, Config, Fleet, Gateway, Reply};
 
 use crate::support::{BINARY, KEYS, check_keys, eventually, port, succeeds, write_keys};
 
@@ -60,6 +60,32 @@ fn a_crowded_compute_node_reconnects_to_the_pool_and_lets_other_nodes_in() {
     fleet.add_compute_with(&["--any-key-listen", &any_key.address.to_string()]).unwrap();
     every_key_is_served(&mut eventually("the new node", || Client::connect(any_key.address).ok()));
     assert!(observer.slots().unwrap().iter().any(|range| range.owner == crowded));
+}
+
+/// S105.
+#[test]
+fn a_compute_node_that_is_full_of_clients_lets_a_gateway_in() {
+    for password in [None, Some("password".repeat(40))] {
+        let directory = TempDir::new().unwrap();
+        let (mut config, file) = (Config::new(BINARY, directory.path()), directory.path().join("password"));
+        let mut flags = Vec::new();
+        if let Some(password) = &password {
+            std::fs::write(&file, password).unwrap();
+            flags = vec!["--password-file", file.to_str().unwrap()];
+        }
+        let options = ClientOptions { password, ..ClientOptions::default() };
+        config.compute_flags = flags.iter().map(|&flag| flag.into()).collect();
+        let mut fleet = Fleet::start(Config { compute_nodes: 1, client: options.clone(), ..config }).unwrap();
+        limit_open_files(&fleet, Compute(0));
+        let served_client = || {
+            let mut client = Client::connect_with(fleet.address(Compute(0)).unwrap(), &options).ok()?;
+            (client.call(&["PING"]).ok()? == Reply::Status("PONG".into())).then_some(client)
+        };
+        let clients = Vec::from_iter(std::iter::from_fn(served_client));
+        assert!((LIMIT / 2..LIMIT).contains(&(clients.len() as u64)));
+        let gateway = Gateway::start(&mut fleet, port(), &flags, &options).unwrap();
+        every_key_is_served(&mut Client::connect_with(gateway.address(), &options).unwrap());
+    }
 }
 
 #[test]

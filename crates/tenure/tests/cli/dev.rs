@@ -8,6 +8,7 @@ use tempfile::TempDir;
 use tenure_fleet::Port;
 
 use crate::support::{Tenure, check_keys, eventually, fails, succeeds, write_keys};
+use crate::upgrades::{check_expected, fixtures, unpack};
 
 /// The first of three ports in a row, and what keeps them free.
 fn first_port() -> (SocketAddr, Vec<Port>) {
@@ -99,4 +100,16 @@ fn a_second_cluster_cannot_take_the_first_one_s_port_or_directory() {
     let (elsewhere, _other_row) = first_port();
     fails(&line(elsewhere, directory.path()), "another");
     check_keys(seed, "kept");
+}
+
+#[test]
+fn the_directory_of_an_earlier_release_is_migrated() {
+    for release in
+        fixtures("releases").filter(|it| it.ends_with("0.1.0.tar.gz") || it.ends_with("0.3.0.tar.gz"))
+    {
+        let (directory, (seed, _row)) = (unpack(&release), first_port());
+        let dev = Tenure::start(&line(seed, directory.path()).replace("64MiB", "2MiB"));
+        dev.expect("valkey-cli");
+        check_expected(seed, &directory);
+    }
 }

@@ -10,7 +10,7 @@ use tenure_fleet::{Client, ClientOptions, Config, Fleet, NodeId, Reply};
 use tenure_tls::Trust;
 use tenure_tls::testing::Authority;
 
-use crate::support::{BINARY, Tenure, eventually, fails, file, port};
+use crate::support::{BINARY, Tenure, eventually, fails, file, fleet, port};
 
 const SIDECAR: &str = include_str!("../../../../deploy/kubernetes/gateway-sidecar.yaml");
 const UNIT: &str = include_str!("../../../../deploy/systemd/tenure-gateway.service");
@@ -102,6 +102,24 @@ fn it_says_what_is_wrong_with_its_way_into_the_cluster() {
     let exposed = format!("gateway --listen 0.0.0.0:{} --cluster {seed}", listen.address.port());
     fails(&exposed, "--password-file");
     fails(&format!("{exposed} --password-file {etc}/password {trust}"), "--tls-cert");
+}
+
+#[test]
+fn it_takes_a_range_of_ports_and_says_when_an_address_is_not_a_compute_nodes() {
+    let (directory, [first, second]) = (TempDir::new().unwrap(), [port(), port()]);
+    let mut fleet = fleet(directory.path());
+    let seed = fleet.compute_addresses()[0];
+    let _gateway =
+        Tenure::start(&format!("gateway --listen {} --cluster {seed}-{}", first.address, seed.port()));
+    assert_eq!(
+        served(first.address, &ClientOptions::default()).call(&["EXISTS", "key"]).unwrap(),
+        Reply::Integer(0)
+    );
+    for wrong in [first.address, fleet.address(NodeId::Memory(0)).unwrap()] {
+        Tenure::start(&format!("gateway --listen {} --cluster {wrong}", second.address))
+            .expect("not a Tenure compute node");
+    }
+    fails(&format!("gateway --cluster {seed};{seed}"), "commas");
 }
 
 #[test]

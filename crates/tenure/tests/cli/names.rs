@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tenure_fleet::NodeId::{Compute, Memory};
 use tenure_fleet::{Config, Fleet, Port};
 
-use crate::support::{BINARY, Tenure, check_keys, fails, file, port, succeeds, write_keys};
+use crate::support::{BINARY, Tenure, check_keys, eventually, fails, file, port, succeeds, write_keys};
 
 /// Every site has the same secret.
 struct Site {
@@ -172,4 +172,19 @@ fn a_repair_gives_the_name_to_a_disk_from_before_a_renaming() {
     site.fleet.wait_until_ready().unwrap();
     succeeds(&site.line("repair"));
     site.serves(&format!("--pool {} --pool-name rides", site.memory(0)));
+}
+
+/// K9: nothing that the node is given tells the two apart. See `journal/naming-a-pool.md`.
+#[test]
+#[should_panic(expected = "another pool was served")]
+fn an_unnamed_pool_at_the_addresses_of_another_with_its_secret_is_not_served() {
+    let mut site = Site::start(1, None);
+    [Compute(0), Memory(0)].into_iter().for_each(|node| site.fleet.kill(node).unwrap());
+    fs::remove_dir_all(site.fleet.data_directory(Memory(0))).unwrap();
+    site.fleet.restart(Memory(0)).unwrap();
+    succeeds(&site.line("init --copies 1 --wait 60s"));
+    let node = Tenure::start(&site.exposed(&format!("--pool {}", site.fleet.pool())));
+    let has_verdict = |log: &String| log.contains("serving") || log.contains("error");
+    let log = eventually("its verdict", || Some(node.output()).filter(has_verdict));
+    assert!(!log.contains("serving"), "another pool was served");
 }

@@ -8,7 +8,7 @@ use std::{fs, thread};
 
 use tempfile::TempDir;
 use tenure_fleet::NodeId::{Compute, Memory};
-use tenure_fleet::{Client, ClientOptions, Config, Fleet, Reply};
+use tenure_fleet::{Client, ClientOptions, Config, Fleet, Gateway, Reply};
 
 use crate::load::Load;
 use crate::support::{
@@ -73,18 +73,37 @@ pub fn unpack(fixture: &Path) -> TempDir {
     directory
 }
 
-/// A fixture's `expected` has a command on each line and, after a tab, its reply.
+fn flatten(reply: Reply) -> String {
+    match reply {
+        Reply::Bulk(bytes) => String::from_utf8(bytes).unwrap(),
+        Reply::Integer(number) => number.to_string(),
+        Reply::Status(text) => text,
+        Reply::Array(parts) => Vec::from_iter(parts.into_iter().map(flatten)).join(" "),
+        other => format!("{other:?}"),
+    }
+}
+
+/// A fixture's `expected` has a command on each line and, after a tab, its reply. Those from a `SELECT` on are left out.
 #[track_caller]
 pub fn check_expected(seed: SocketAddr, fixture: &TempDir) {
     let expected = fs::read_to_string(fixture.path().join("expected")).unwrap();
     assert!(expected.lines().count() > 400);
-    for (command, wanted) in expected.lines().map(|line| line.split_once('\t').unwrap()) {
-        let answer = match call(seed, &Vec::from_iter(command.split(' '))) {
-            Reply::Bulk(bytes) => String::from_utf8(bytes).unwrap(),
-            Reply::Integer(number) => number.to_string(),
-            other => panic!("{command}: {other:?}"),
-        };
-        assert_eq!(answer, wanted, "{command}");
+    let lines = expected.lines().take_while(|line| !line.starts_with("SELECT"));
+    for (command, wanted) in lines.map(|line| line.split_once('\t').unwrap()) {
+        assert_eq!(flatten(call(seed, &Vec::from_iter(command.split(' ')))), wanted, "{command}");
+    }
+}
+
+/// With those of other databases, which take a gateway.
+#[track_caller]
+fn check_all_expected(fleet: &mut Fleet, fixture: &TempDir) {
+    check_expected(fleet.address(Compute(0)).unwrap(), fixture);
+    let expected = fs::read_to_string(fixture.path().join("expected")).unwrap();
+    let Some(start) = expected.find("SELECT") else { return };
+    let gateway = Gateway::start(fleet, port(), &[], &ClientOptions::default()).unwrap();
+    let mut client = Client::connect(gateway.address()).unwrap();
+    for (command, wanted) in expected[start..].lines().map(|line| line.split_once('\t').unwrap()) {
+        assert_eq!(flatten(client.call(&Vec::from_iter(command.split(' '))).unwrap()), wanted, "{command}");
     }
 }
 
@@ -118,13 +137,21 @@ fn the_pools_and_backups_of_all_releases_open_after_a_migration() {
             ..Config::new(BINARY, directory.path())
         };
         let mut old = Fleet::start(config).unwrap();
-        expect_advice_to_migrate(&old);
+        let has_levels = release.file_name().unwrap() >= "0.4";
+        if has_levels {
+            old.add_compute().unwrap();
+            check_all_expected(&mut old, &directory);
+        } else {
+            expect_advice_to_migrate(&old);
+        }
         succeeds(&format!("migrate --pool {}", old.pool()));
         old.add_compute().unwrap();
-        check_expected(old.address(Compute(0)).unwrap(), &directory);
+        check_all_expected(&mut old, &directory);
         write_keys(old.address(Compute(0)).unwrap(), "added later");
         check_keys(old.address(Compute(0)).unwrap(), "added later");
         if succeeds(&format!("status --pool {}", old.pool())).contains("Two copies") {
+            let status = || Tenure::start(&format!("status --json --pool {}", old.pool()));
+            has_levels.then(|| status().expect("\"repair_after_seconds\": 600"));
             // A repair must not hide damage: before it, only second copies may be missing.
             let mut check = Tenure::start(&format!("check --pool {}", old.pool()));
             assert!(check.wait().success() || check.output().contains("Every key can be read"));
@@ -132,8 +159,8 @@ fn the_pools_and_backups_of_all_releases_open_after_a_migration() {
         }
         assert!(succeeds(&format!("check --pool {}", old.pool())).contains("sound"));
 
-        let (new, backup) = (fleet(directory.path().join("restored")), directory.path().join("backup"));
+        let (mut new, backup) = (fleet(directory.path().join("restored")), directory.path().join("backup"));
         succeeds(&format!("restore {} --cluster {}", backup.display(), new.address(Compute(0)).unwrap()));
-        check_expected(new.address(Compute(0)).unwrap(), &directory);
+        check_all_expected(&mut new, &directory);
     }
 }

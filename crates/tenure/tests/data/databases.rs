@@ -5,14 +5,13 @@ use tenure_resp::Value;
 
 use crate::export::{fill, keys_of};
 use crate::follow::Follower;
-use crate::paging::insist;
 use crate::{Cluster, assert_ends};
 
 const LOAD: &str = "FUNCTION LOAD #!lua\tname=fares\nredis.register_function('fare',function()return(12)end)";
 
 fn run_all(server: &mut Connection, commands: &[&str]) {
     for command in commands {
-        assert!(!matches!(insist(server, command), Value::Error(_)), "{command}");
+        assert!(!matches!(server.insist(command), Value::Error(_)), "{command}");
     }
 }
 
@@ -23,7 +22,7 @@ fn assert_same_databases(one: &mut Connection, other: &mut Connection) {
         assert_eq!(keys_of(other), keys, "{select}");
         assert_same_keys(&keys, one, other);
     }
-    assert_eq!(insist(other, "FCALL fare 0"), Value::Integer(12));
+    assert_eq!(other.insist("FCALL fare 0"), Value::Integer(12));
 }
 
 #[test]

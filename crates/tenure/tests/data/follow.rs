@@ -34,12 +34,12 @@ impl Follower {
         Follower { said: BufReader::new(process.stderr.take().unwrap()).lines(), process }
     }
 
-    /// It reports every few seconds, so a count of lines bounds the wait.
+    /// It reports every few seconds, so no read waits for long. Lines that are there already use up no patience.
     #[track_caller]
     pub fn says(&mut self, words: &str) {
-        let mut lines = Vec::new();
-        let mut said =
-            self.said.by_ref().take(40).map(Result::unwrap).inspect(|line| lines.push(line.clone()));
+        let (mut lines, began) = (Vec::new(), std::time::Instant::now());
+        let in_time = self.said.by_ref().take_while(|_| began.elapsed().as_secs() < 80);
+        let mut said = in_time.map(Result::unwrap).inspect(|line| lines.push(line.clone()));
         assert!(said.any(|line| line.contains(words)), "no {words:?} in {lines:#?}");
     }
 
@@ -138,6 +138,19 @@ fn a_followed_server_is_copied_whole_under_writes_and_a_crash() {
 #[test]
 fn a_followed_cluster_is_copied_whole_under_writes_and_a_crash() {
     follow_under_writes(&Valkey::start_cluster());
+}
+
+#[test]
+fn a_swap_behind_a_reset_of_statistics_ends_a_follow() {
+    let (cluster, valkey) = (Cluster::start(8), Valkey::start(&[]));
+    let mut import = Follower::start(&cluster, &valkey, &[]);
+    import.says("Following");
+    let mut source = valkey.connect();
+    let [.., replies] =
+        ["MULTI", "SWAPDB 0 1", "CONFIG RESETSTAT", "EXEC"].map(|command| source.say(command));
+    assert_eq!(replies, Value::Array(vec![Value::Status("OK".into()); 2]));
+    import.cut_over();
+    import.ends(1, "were reset");
 }
 
 #[test]

@@ -33,12 +33,7 @@ fn behind_a_relay(lost: Option<Sender<Lost>>) -> (Cluster, Held) {
     let node =
         fleet.add_compute_with(&["--advertise", &advertised, "--any-key-listen", &any_key_address]).unwrap();
     let (node, holder) = (fleet.address(node).unwrap(), held.clone());
-    thread::spawn(move || {
-        for near in relay.incoming().flatten() {
-            let (holder, lost) = (holder.clone(), lost.clone());
-            thread::spawn(move || carry(near, node, &holder, lost));
-        }
-    });
+    thread::spawn(move || carry_all(&relay, node, &holder, lost));
     await_ready(&mut fleet, node);
     (Cluster { fleet, any_key, directory }, held)
 }
@@ -50,6 +45,13 @@ fn await_ready(fleet: &mut Fleet, node: SocketAddr) {
     while !is_ready().unwrap_or(false) {
         assert!(fleet.crashed().is_empty());
         thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn carry_all(relay: &TcpListener, node: SocketAddr, held: &Held, lost: Option<Sender<Lost>>) {
+    for near in relay.incoming().flatten() {
+        let (held, lost) = (held.clone(), lost.clone());
+        thread::spawn(move || carry(near, node, &held, lost));
     }
 }
 
@@ -76,8 +78,7 @@ fn carry(mut near: TcpStream, node: SocketAddr, held: &Held, lost: Option<Sender
 }
 
 /// The application changes one key and deletes another, and only then do the tool's first writes arrive.
-fn assert_late_writes_change_nothing(cluster: &Cluster, held: &Held) {
-    let mut application = cluster.connect();
+fn assert_late_writes_change_nothing(mut application: Connection, held: &Held) {
     assert_eq!(application.say(&format!("EXISTS {}", KEYS.join(" "))), Value::Integer(3));
     application.say(&format!("SET {} newer", KEYS[0]));
     application.say(&format!("DEL {}", KEYS[1]));
@@ -102,7 +103,7 @@ fn a_write_that_restore_gave_up_lands_on_no_later_one() {
     for mode in ["--overwrite", "--only-missing"] {
         let (cluster, held) = behind_a_relay(None);
         assert_ends(&cluster.run(&["restore", file.to_str().unwrap(), mode]), 0, " 3 keys");
-        assert_late_writes_change_nothing(&cluster, &held);
+        assert_late_writes_change_nothing(cluster.connect(), &held);
     }
 }
 
@@ -112,7 +113,20 @@ fn a_write_that_import_gave_up_lands_on_no_later_one() {
     let (source, (cluster, held)) = (tenure_conformance::Valkey::start(&[]), behind_a_relay(None));
     save_keys(&mut source.connect());
     assert_ends(&cluster.run(&["import", "--from", &source.address().to_string()]), 0, "Imported 3 keys");
-    assert_late_writes_change_nothing(&cluster, &held);
+    assert_late_writes_change_nothing(cluster.connect(), &held);
+}
+
+#[cfg(feature = "valkey")]
+#[test]
+fn a_write_that_export_had_begun_lands_on_no_later_one() {
+    let (source, standby) = (Cluster::start(1), tenure_conformance::Valkey::start(&[]));
+    save_keys(&mut source.connect());
+    save_keys(&mut standby.connect());
+    let (relay, held) = (TcpListener::bind("127.0.0.1:0").unwrap(), Held::default());
+    let (to, server, holder) = (relay.local_addr().unwrap().to_string(), standby.address(), held.clone());
+    thread::spawn(move || carry_all(&relay, server, &holder, None));
+    assert_ends(&source.run(&["export", "--to", &to, "--overwrite"]), 1, "incomplete");
+    assert_late_writes_change_nothing(standby.connect(), &held);
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 mod backup;
 #[cfg(feature = "valkey")]
+mod catalog;
+#[cfg(feature = "valkey")]
 mod collections;
 #[cfg(feature = "valkey")]
 mod databases;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use tempfile::TempDir;
-use tenure_conformance::{Model, Server, Valkey, assert_same_keys};
+use tenure_conformance::{Connection, Model, Server, Valkey, assert_same_keys};
 use tenure_fleet::{Config, Fleet, NodeId, Port};
 use tenure_resp::{Protocol, Value};
 
@@ -23,17 +23,6 @@ fn cluster_of(memory_bytes: u64) -> Cluster {
     fleet.add_compute_with(&["--any-key-listen", &any_key.address.to_string()]).unwrap();
     fleet.wait_until_ready().unwrap();
     Cluster { fleet, any_key, directory }
-}
-
-/// Until it is answered with anything but a request to try again.
-pub fn insist(server: &mut impl Server, command: &str) -> Value {
-    let began = Instant::now();
-    loop {
-        match server.say(command) {
-            Value::Error(text) if text.starts_with(b"TRYAGAIN") && began.elapsed().as_secs() < 60 => {}
-            answer => return answer,
-        }
-    }
 }
 
 pub fn many(start: &str, numbers: impl Iterator<Item = u32>, item: impl Fn(u32) -> String) -> String {
@@ -64,10 +53,10 @@ fn assert_sound(cluster: &Cluster) {
     assert!(checked.status.success(), "{checked:?}");
 }
 
-fn pages_in(server: &mut impl Server) -> usize {
+fn pages_in(server: &mut Connection) -> usize {
     let (mut pages, mut snapshots) = (0, Vec::from_iter([0, 4096, 8192, 12288].map(|slot| (slot, 0))));
     while let Some((slot, cursor)) = snapshots.pop() {
-        match insist(server, &format!("TENURE.SNAPSHOT {slot} 1 {cursor} 1000")).as_array() {
+        match server.insist(&format!("TENURE.SNAPSHOT {slot} 1 {cursor} 1000")).as_array() {
             Some([Value::Integer(next), Value::Array(entries)]) => {
                 pages += entries.iter().filter(|entry| entry.as_array().unwrap().len() == 3).count();
                 snapshots.extend((*next >= 0).then_some((slot, *next)));
@@ -83,7 +72,7 @@ fn large_collections_outlive_their_owners_and_leave_no_pages() {
     let (mut cluster, valkey) = (cluster_of(128 << 20), Valkey::start(&["--databases", "1"]));
     let (mut ours, mut theirs) = (cluster.connect(), valkey.connect());
     let mut both = |command: &str| {
-        let (answer, expected) = (insist(&mut ours, command), theirs.say(command));
+        let (answer, expected) = (ours.insist(command), theirs.say(command));
         assert!(answer == expected, "{:.60}: {:.200}", command, format!("{answer:?}"));
     };
     filling_commands().for_each(|command| both(&command));
@@ -121,7 +110,7 @@ fn large_collections_outlive_their_owners_and_leave_no_pages() {
         "PEXPIRE {c}list 1",
         "UNLINK {d}stream",
     ] {
-        assert!(!matches!(insist(&mut ours, command), Value::Error(_)), "{command}");
+        assert!(!matches!(ours.insist(command), Value::Error(_)), "{command}");
     }
     let began = Instant::now();
     while pages_in(&mut ours) > 0 {
@@ -145,11 +134,11 @@ fn large_collections_are_imported_and_are_saved_whole_while_they_change() {
     let (file, is_saved) = (cluster.directory.path().join("backup"), AtomicBool::new(false));
     let (file, step) = (file.to_str().unwrap(), format!("EVAL {step} 2 {{a}}scores {{a}}steps"));
     let mut writer = cluster.connect();
-    insist(&mut writer, &step);
+    writer.insist(&step);
     thread::scope(|scope| {
         scope.spawn(|| {
             while !is_saved.load(Relaxed) {
-                assert_eq!(insist(&mut writer, &step), Value::Null);
+                assert_eq!(writer.insist(&step), Value::Null);
             }
         });
         let saved = cluster.run(&["backup", file]);
@@ -196,19 +185,25 @@ fn large_hashes_are_imported_with_their_deadlines_in_little_memory() {
             source.say(&many(&start, first..first + expiring, |it| format!("field:{it}")));
         }
     }
+    source.say("PEXPIREAT fading 5000000000000");
     let mebibytes = memory_of(cluster.command(&["import", "--from", &valkey.address().to_string()]));
     assert!((1..100).contains(&mebibytes), "{mebibytes} MiB");
     let mut ours = cluster.connect();
     for key in ["lasting", "mixed", "fading"] {
         let fields = many("FIELDS 1600", (0..400_000).step_by(250), |it| format!("field:{it}"));
         let questions = ["HGETEX", "HPEXPIRETIME"].map(|command| format!("{command} {key} {fields}"));
-        for question in questions.into_iter().chain(["HLEN", "PTTL"].map(|it| format!("{it} {key}"))) {
-            assert!(insist(&mut ours, &question) == source.say(&question), "{question:.40}");
+        for question in questions.into_iter().chain(["HLEN", "PEXPIRETIME"].map(|it| format!("{it} {key}"))) {
+            assert!(ours.insist(&question) == source.say(&question), "{question:.40}");
         }
     }
+    assert_eq!(
+        ours.insist("TENURE.DUMP fading").as_array().unwrap()[..2],
+        [6, 5_000_000_000_000].map(Value::Integer)
+    );
+    assert_eq!(ours.insist("PERSIST fading"), Value::Integer(1));
     // A whole value is checked against its type's rules as it is loaded.
     for (key, kind, deadline_ms) in [("mixed", 6, 0), ("fading", 7, 4_000_000_039_000)] {
-        let dump = insist(&mut ours, &format!("TENURE.DUMP {key}"));
+        let dump = ours.insist(&format!("TENURE.DUMP {key}"));
         let [numbers @ .., Value::Bulk(value)] = dump.as_array().unwrap() else { panic!("{key}") };
         assert_eq!(numbers, [kind, deadline_ms].map(Value::Integer));
         let [kind, deadline_ms] = [kind, deadline_ms].map(|it| it.to_string().into_bytes());
@@ -232,18 +227,18 @@ fn collections_shrink_in_a_full_pool_and_give_their_room_back() {
     let push = |first: u32| many("RPUSH {a}list", first..first + 200, |number| format!("{number}{padding}"));
     let mut commands = (0..).step_by(200).flat_map(|first| [add(first), push(first)]);
     let refusal = commands
-        .find_map(|command| Some(insist(&mut ours, &command)).filter(|answer| answer.as_integer().is_none()));
+        .find_map(|command| Some(ours.insist(&command)).filter(|answer| answer.as_integer().is_none()));
     assert!(matches!(&refusal, Some(Value::Error(text)) if text.starts_with(b"OOM")), "{refusal:?}");
     while ours.say("LLEN {a}list").as_integer() > Some(1000) {
         for command in
             ["ZPOPMIN {a}scores", "LPOP {a}list", "ZREMRANGEBYRANK {a}scores 100 299", "LTRIM {a}list 200 -1"]
         {
-            let answer = insist(&mut ours, command);
+            let answer = ours.insist(command);
             assert!(!matches!(answer, Value::Error(_)), "{command}: {answer:?}");
         }
     }
     let began = Instant::now();
-    while insist(&mut ours, &add(1 << 30)) != Value::Integer(200) {
+    while ours.insist(&add(1 << 30)) != Value::Integer(200) {
         assert!(began.elapsed() < Duration::from_secs(60), "the pool is still full");
         thread::sleep(Duration::from_millis(100));
     }
@@ -255,19 +250,53 @@ fn collections_shrink_in_a_full_pool_and_give_their_room_back() {
 fn a_full_pool_takes_removals_from_all_over_a_set() {
     let cluster = cluster_of(24 << 20);
     let (mut ours, member) = (cluster.connect(), |number| format!("{number:0>100}"));
-    let mut is_added = |&first: &u32| {
-        insist(&mut ours, &many("SADD set", first..first + 5000, member)).as_integer().is_some()
-    };
+    let mut is_added =
+        |&first: &u32| ours.insist(&many("SADD set", first..first + 5000, member)).as_integer().is_some();
     let count = (0..).step_by(5000).find(|first| !is_added(first)).unwrap();
-    let mut filler = (0..).map(|number| insist(&mut ours, &format!("SET {number} {}", "x".repeat(20_000))));
+    let mut filler = (0..).map(|number| ours.insist(&format!("SET {number} {}", "x".repeat(20_000))));
     assert!(
         matches!(filler.find(|answer| answer.as_text() != Some("OK")), Some(Value::Error(text)) if text.starts_with(b"OOM"))
     );
     for first in (0..count / 4).step_by(20) {
-        assert_eq!(
-            insist(&mut ours, &many("SREM set", first..first + 20, member)),
-            Value::Integer(20),
-            "{first}"
-        );
+        assert_eq!(ours.insist(&many("SREM set", first..first + 20, member)), Value::Integer(20), "{first}");
+    }
+}
+
+/// Each collection is written by one command, and so is whole in its head if it is small.
+#[test]
+fn a_full_pool_can_be_emptied_after_any_removals() {
+    let mut cluster = cluster_of(16 << 20);
+    let (mut ours, mut removals) = (cluster.connect(), Vec::new());
+    loop {
+        let (key, count) = (removals.len(), [3, 40, 40, 40, 40, 40, 40, 200][rand::random_range(0..8)]);
+        let length = [5, 170, 170, 190][rand::random_range(0..4)];
+        let (member, pair) = (|it| format!("{it:0length$}"), |it| format!("{it} {it:0length$}"));
+        let (addition, removal) = match key % 4 {
+            0 => (many(&format!("RPUSH {key}"), 0..count, member), format!("LPOP {key}")),
+            1 => (many(&format!("SADD {key}"), 0..count, member), format!("SPOP {key}")),
+            2 => (many(&format!("ZADD {key}"), 0..count, pair), format!("ZPOPMAX {key}")),
+            _ => (many(&format!("HSET {key}"), 0..count, pair), format!("HDEL {key} 1")),
+        };
+        if ours.insist(&addition).as_integer().is_none() {
+            break;
+        }
+        removals.push(removal);
+    }
+    assert!(removals.len() > 500, "the pool took {} keys", removals.len());
+    for removal in &removals {
+        let answer = ours.insist(removal);
+        assert!(!matches!(answer, Value::Error(_)), "{removal}: {answer:?}");
+    }
+    (0..2).for_each(|number| cluster.fleet.kill(NodeId::Compute(number)).unwrap());
+    for key in 0..removals.len() {
+        if key == 20 {
+            cluster.fleet.kill(NodeId::Memory(0)).unwrap();
+        }
+        assert_eq!(ours.insist(&format!("DEL {key}")), Value::Integer(1), "{key}");
+    }
+    let began = Instant::now();
+    while ours.insist(&format!("SET new {}", "x".repeat(100_000))).as_text() != Some("OK") {
+        assert!(began.elapsed() < Duration::from_secs(60), "the pool is still full");
+        thread::sleep(Duration::from_millis(100));
     }
 }

@@ -7,10 +7,12 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use std::{fs, thread};
 
-use tenure_conformance::{Connection, Script, Server, Valkey, compare};
+use tenure_conformance::{Connection, Script, Server, Valkey, assert_same_keys, compare};
 use tenure_fleet::{Client, Port};
 use tenure_resp::{Value, key_slot};
 
+use crate::export::{fill, keys_of};
+use crate::paging::many;
 use crate::{Cluster, assert_ends};
 
 #[test]
@@ -92,6 +94,87 @@ fn an_import_skips_a_hash_whose_fields_have_all_expired() {
     assert_ends(&cluster.run(&["import", "--from", &valkey.address().to_string()]), 0, "Imported 1 keys");
 }
 
+/// The address of a relay that calls `act` before it passes on anything with `word` in it.
+pub fn relay_to(server: SocketAddr, word: &'static str, act: impl Fn() + Clone + Send + 'static) -> String {
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = relay.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        for mut near in relay.incoming().flatten() {
+            let (mut far, act) = (TcpStream::connect(server).unwrap(), act.clone());
+            let (mut replies, mut back) = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut replies, &mut back));
+            thread::spawn(move || {
+                let mut chunk = vec![0; 1 << 16];
+                while let Ok(length @ 1..) = near.read(&mut chunk) {
+                    if chunk[..length].windows(word.len()).any(|bytes| bytes == word.as_bytes()) {
+                        act();
+                    }
+                    far.write_all(&chunk[..length]).unwrap();
+                }
+            });
+        }
+    });
+    address
+}
+
+#[test]
+fn a_hash_that_loses_a_field_in_every_reading_is_imported() {
+    let (cluster, valkey) = (Cluster::start(1), Valkey::start(&[]));
+    let (mut source, address) = (valkey.connect(), valkey.address());
+    source.say(&many("HSET online", 0..20, |number| format!("{number} yes")));
+    let expire =
+        "EVAL return(redis.call('HPEXPIREAT','online',1,'FIELDS',1,redis.call('HRANDFIELD','online'))) 0";
+    let from = relay_to(address, "FIELDS", move || drop(Connection::open(address).say(expire)));
+    assert_ends(&cluster.run(&["import", "--from", &from]), 0, "Imported 1 keys");
+    assert_ne!(source.say("HLEN online"), Value::Integer(20));
+    assert_same_keys(&keys_of(&mut source), &mut source, &mut cluster.connect());
+}
+
+#[test]
+fn a_range_of_long_members_has_few() {
+    let (cluster, valkey) = (Cluster::start(1), Valkey::start(&[]));
+    let (mut source, push) = (valkey.connect(), format!("RPUSH long{}", format!(" {:02000}", 7).repeat(100)));
+    (0..42).for_each(|_| drop(source.say(&push)));
+    source.say("CONFIG SET commandlog-reply-larger-than 1100000");
+    assert_ends(&cluster.run(&["import", "--from", &valkey.address().to_string()]), 0, "Imported");
+    assert_eq!(source.say("COMMANDLOG LEN large-reply").as_integer(), Some(0));
+    assert_same_keys(&["long".into()], &mut source, &mut cluster.connect());
+    assert_eq!(source.say("COMMANDLOG LEN large-reply").as_integer(), Some(1));
+}
+
+#[test]
+fn large_collections_are_read_in_ranges_unless_they_change_meanwhile() {
+    let (cluster, valkey) = (Cluster::start(1), Valkey::start(&[]));
+    let (mut source, address) = (valkey.connect(), valkey.address());
+    let keys = fill(&mut source);
+    // Between two ranges, the list turns round by one.
+    let turn = move || drop(Connection::open(address).say("RPOPLPUSH list:large list:large"));
+    let from = relay_to(address, "list:large\r\n$4\r\n4096", turn);
+    assert_ends(&cluster.run(&["import", "--from", &from]), 0, "Imported");
+    let commands = source.say("INFO commandstats");
+    assert!(!commands.as_text().unwrap().contains("cmdstat_smembers:calls=2"), "{commands:?}");
+    assert!(commands.as_text().unwrap().contains("cmdstat_rpoplpush"), "{commands:?}");
+    assert_same_keys(&keys, &mut source, &mut cluster.connect());
+}
+
+#[test]
+fn a_key_that_expires_before_the_clocks_are_compared_is_not_imported() {
+    let (cluster, valkey) = (Cluster::start(1), Valkey::start(&[]));
+    let address = valkey.address();
+    valkey.connect().say("SET key value EX 100000");
+    // So it looks when the source's clock is that far ahead.
+    let from = relay_to(address, "PTTL", move || drop(Connection::open(address).say("PEXPIREAT key 1")));
+    assert_ends(&cluster.run(&["import", "--from", &from]), 0, "Imported 0 keys");
+}
+
+#[test]
+fn an_import_waits_for_a_read_that_takes_long() {
+    let (cluster, valkey) = (Cluster::start(1), Valkey::start(&[]));
+    valkey.connect().say("XADD stream 1-1 name value");
+    let from = relay_to(valkey.address(), "XINFO", || thread::sleep(Duration::from_secs(7)));
+    assert_ends(&cluster.run(&["import", "--from", &from]), 0, "Imported 1 keys");
+}
+
 #[test]
 fn a_field_that_expires_during_an_import_is_not_copied_as_a_lasting_one() {
     const HASHES: usize = 20;
@@ -102,29 +185,13 @@ fn a_field_that_expires_during_an_import_is_not_copied_as_a_lasting_one() {
         source.say(&format!("HSETEX trip{number} PX 100000000 FIELDS 1 offer open"));
     }
     // Every offer expires just before the import first asks about any deadline of a field.
-    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (from, address) = (relay.local_addr().unwrap().to_string(), valkey.address());
+    let address = valkey.address();
     let expire = Arc::new(LazyLock::new(move || {
         let mut source = Connection::open(address);
         (0..HASHES).for_each(|number| drop(source.say(&format!("HPEXPIREAT trip{number} 1 FIELDS 1 offer"))));
     }));
     let trigger = expire.clone();
-    thread::spawn(move || {
-        for mut near in relay.incoming().flatten() {
-            let (mut far, trigger) = (TcpStream::connect(address).unwrap(), trigger.clone());
-            let (mut replies, mut back) = (far.try_clone().unwrap(), near.try_clone().unwrap());
-            thread::spawn(move || io::copy(&mut replies, &mut back));
-            thread::spawn(move || {
-                let mut chunk = vec![0; 1 << 16];
-                while let Ok(length @ 1..) = near.read(&mut chunk) {
-                    if chunk[..length].windows(6).any(|word| word == b"FIELDS") {
-                        LazyLock::force(&trigger);
-                    }
-                    far.write_all(&chunk[..length]).unwrap();
-                }
-            });
-        }
-    });
+    let from = relay_to(address, "FIELDS", move || *LazyLock::force(&trigger));
 
     assert_ends(&cluster.run(&["import", "--from", &from]), 0, "Imported 20 keys");
     assert!(LazyLock::get(&expire).is_some());

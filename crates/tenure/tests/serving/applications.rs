@@ -3,6 +3,7 @@
 mod databases;
 #[cfg(feature = "valkey")]
 mod dialogues;
+mod events;
 mod functions;
 mod publishing;
 mod users;
@@ -46,4 +47,14 @@ fn send(wire: &mut Wire, command: &str) {
 
 fn words(text: &str) -> Value {
     Value::Array(text.split_whitespace().map(bulk).collect())
+}
+
+/// Whether the work's turns overrun by more than `slack_ms`. One with a step that cannot pause does so each time, and one
+/// that a hypervisor held up does not.
+fn always_overruns(wire: &mut Wire, slack_ms: u64, work: impl Fn(&mut Wire)) -> bool {
+    (0..3).all(|_| {
+        let before = wire.counter("overrun_microseconds");
+        work(wire);
+        wire.counter("overrun_microseconds") > before + 1000 * slack_ms
+    })
 }

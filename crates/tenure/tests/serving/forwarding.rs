@@ -211,6 +211,9 @@ fn after_a_kill_requests_wait_or_are_refused_in_order() {
             counts[key] += 1;
             assert_eq!(reply, &Value::Integer(counts[key]));
         }
+        if refused.contains(&true) {
+            wire.connect_anew();
+        }
         !refused.contains(&true)
     });
 }

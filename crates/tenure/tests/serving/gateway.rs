@@ -1,6 +1,10 @@
 //! What clients see of a gateway.
 
 mod faults;
+mod isolation;
+mod outages;
+mod refusals;
+mod sharing;
 mod trust;
 
 use std::io::{Read, Write};

@@ -365,7 +365,7 @@ fn when_another_node_dies_a_connection_stays_and_gets_every_answer_that_is_known
     let replies = Vec::from_iter((0..64).map(|_| [(); 2].map(|()| wire.receive().unwrap())));
     for ([read, write], count) in replies.into_iter().zip(for_each_key(&mut wire, "GET k#")) {
         // Had the write been applied, a read that was sent again would have seen it.
-        assert!(read == bulk("0") || error_code(&read) == Some("UNKNOWN"), "{read:?}");
+        assert_eq!(read, bulk("0"));
         assert_eq!((write, count), (Value::Integer(1), bulk("1")));
     }
 }

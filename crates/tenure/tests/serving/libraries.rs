@@ -30,19 +30,20 @@ fn a_greeting_shows_which_clients_may_not_watch_whatever_their_names() {
     ioredis_and_glide.iter().for_each(|greeting| assert!(!commits(greeting), "{greeting:?}"));
     let nameless_node_redis = ["HELLO 3", "CLIENT MAINT_NOTIFICATIONS ON moving-endpoint-type internal-ip"];
     assert!(!commits(&nameless_node_redis));
-    let others: [&[&str]; 8] = [
+    for library in ["dispatch", "Lettuce", "coredis", "node-redis"] {
+        assert!(!commits(&[&format!("CLIENT SETINFO LIB-NAME {library}")]), "{library}");
+    }
+    let others: [&[&str]; 6] = [
         &["INFO"],
         &["get k", "info"],
         &["COMMAND COUNT", "info"],
-        &["info", renamed],
         &["hello 3", "client maint_notifications on moving-endpoint-type internal-ip"],
         &["HELLO 3", "CLIENT SETINFO LIB-NAME redis-py", "PING", "PING"],
-        &["HELLO 3", renamed, "GET k", "PING"],
-        &["HELLO 3", "CLIENT MAINT_NOTIFICATIONS ON", renamed, "PING"],
+        &["hello 3", "client setinfo LIB-NAME go-redis(,go1.26)", "info"],
     ];
     others.iter().for_each(|greeting| assert!(commits(greeting), "{greeting:?}"));
     let refusal = cluster.connect(0).pipeline(&["info", "watch k"]).unwrap().remove(1);
-    assert!(format!("{refusal:?}").contains("CLIENT SETINFO LIB-NAME"), "{refusal:?}");
+    assert!(format!("{refusal:?}").contains("begins with 'watch:'"), "{refusal:?}");
 }
 
 #[test]
@@ -54,10 +55,7 @@ fn a_renamed_glide_may_not_watch_in_resp2() {
         greeted(&cluster, 0, &greeting).call("WATCH k") == ok()
     };
     assert!(!may_watch("1", "INFO REPLICATION"));
-    assert!(may_watch("1", "PING"));
-    assert!(!may_watch("1", "CLIENT SETNAME glide_management_connection"));
-    assert!((0..8).all(|_| !may_watch("1", "PING")));
-    assert!(may_watch("2", "PING"));
+    assert!(!may_watch("2", "PING"));
 }
 
 /// redis-py 4.6 would take it for a replica, and leave it out of its scans.
@@ -79,14 +77,16 @@ fn a_slow_greeting_or_a_reset_lets_no_client_watch_that_may_not() {
     let cluster = Cluster::start(1, 1);
     let renamed = "CLIENT SETINFO LIB-NAME dispatch";
     // What comes before a pause, what comes after it, and whether the client may watch.
-    let cases: [(&[&str], &[&str], bool); 7] = [
+    let cases: [(&[&str], &[&str], bool); 9] = [
         (&[], &["info"], false),
         (&["hello 3"], &["info"], false),
         (&[], &["HELLO 3", renamed, "PING"], false),
         (&["CLIENT SETINFO LIB-NAME ioredis"], &["RESET"], false),
         (&["info"], &["RESET"], false),
         (&["ping"], &["info"], true),
-        (&["HELLO 3", renamed], &["PING"], true),
+        (&["HELLO 3", renamed], &["PING"], false),
+        (&[renamed], &["INFO REPLICATION"], false),
+        (&["HELLO 3", "CLIENT SETINFO LIB-NAME redis-py"], &["PING"], true),
     ];
     let mut wires = cases.map(|(before, ..)| greeted(&cluster, 0, before));
     thread::sleep(Duration::from_millis(1200));

@@ -2,10 +2,13 @@
 
 mod access;
 mod applications;
+mod backlogs;
 mod brief_reads;
+mod closing;
 mod cold_scripts;
 mod costly;
 mod cut_off;
+mod earlier_fronts;
 mod exporters;
 mod fleet_health;
 mod forwarding;

@@ -1,5 +1,6 @@
 //! Clients whose names begin with `watch:`. `tests/clients/check_watches.py` runs the real libraries.
 
+use tempfile::NamedTempFile;
 use tenure_resp::Value;
 
 use crate::support::*;
@@ -16,7 +17,9 @@ fn commit(cluster: &Cluster, greeting: &[&str], watches: &[&str]) -> Value {
 #[test]
 fn a_transaction_commits_only_after_exactly_one_watch() {
     let cluster = Cluster::start(1, 1);
-    let greetings: [&[&str]; 6] = [
+    let greetings: [&[&str]; 8] = [
+        &["CLIENT SETINFO LIB-NAME watch:redis-rs", "CLIENT SETINFO LIB-VER 1"],
+        &["CLIENT SETINFO LIB-NAME watch:redis-rs", "CLIENT SETNAME dispatch"],
         &[NAME],
         &[&[NAME], &IOREDIS[..]].concat(),
         &[&["hello 3 AUTH default secret", NAME], &IOREDIS[..]].concat(),
@@ -39,6 +42,34 @@ fn a_transaction_commits_only_after_exactly_one_watch() {
 }
 
 #[test]
+fn node_redis_needs_the_name_on_every_port() {
+    let mut cluster = Cluster::start(1, 1);
+    let port = cluster.add_with_port("--any-key-listen").1;
+    for greeting in ["CLIENT SETINFO LIB-NAME node-redis", "CLIENT MAINT_NOTIFICATIONS ON"] {
+        let watch = |name| Wire::connect(port).pipeline(&[name, greeting, "WATCH k"]).unwrap().remove(2);
+        assert_eq!((error_code(&watch("HELLO 3")), watch(NAME)), (Some("ERR"), ok()), "{greeting}");
+    }
+}
+
+#[test]
+fn a_greeting_counts_even_if_it_is_denied() {
+    let file = NamedTempFile::new().unwrap();
+    let users =
+        "user default on nopass ~* &* +@all\nuser app on >secret ~{trip}* +@read +@write +@transaction";
+    std::fs::write(&file, users).unwrap();
+    let flags = vec!["--acl-file".into(), file.path().display().to_string()];
+    let cluster = Cluster::start_with(|config| (config.compute_nodes, config.compute_flags) = (1, flags));
+    let (login, watch) = ("AUTH app secret", "WATCH {trip}fare");
+    let named = [&[login, NAME], &IOREDIS[..]].concat();
+    assert_eq!(error_code(&commit(&cluster, &named, &[])), Some("EXECABORT"));
+    assert_eq!(commit(&cluster, &named, &[watch]).as_array(), Some(&[Value::Integer(1)][..]));
+    for greeting in [[login, IOREDIS[1]], [IOREDIS[1], login], [login, "info"]] {
+        assert_eq!(error_code(&commit(&cluster, &greeting, &[watch])), Some("ERR"), "{greeting:?}");
+    }
+    assert_eq!(commit(&cluster, &[login], &["WATCH forbidden{trip}"]), Value::Null);
+}
+
+#[test]
 fn a_name_that_the_library_would_not_repeat_lets_nobody_watch() {
     let cluster = Cluster::start(1, 1);
     let redis_rs = ["CLIENT SETINFO LIB-NAME redis-rs", "CLIENT SETINFO LIB-VER 1.8.6"];
@@ -51,5 +82,7 @@ fn a_name_that_the_library_would_not_repeat_lets_nobody_watch() {
             assert!(String::from_utf8_lossy(&error).contains("begins with 'watch:'"), "{error:?}");
         }
     }
+    let renamed = [redis_rs[0], redis_rs[1], "CLIENT SETINFO LIB-NAME watch:redis-rs"];
+    assert_eq!(error_code(&commit(&cluster, &renamed, &["WATCH {trip}fare"])), Some("ERR"));
     assert_eq!(cluster.connect(0).call("GET {trip}fare"), Value::Null);
 }

@@ -185,3 +185,37 @@ fn a_connection_that_is_cut_short_ends_behind_its_last_reply() {
     };
     assert!(wires.iter_mut().any(ends_while_it_still_reads));
 }
+
+/// Tasks that share a connection come to it one by one, and each waits for its reply.
+#[test]
+fn a_shared_connection_loses_nothing_when_a_slot_comes_back_on_a_slow_pool() {
+    const TASKS: usize = 20;
+    let mut cluster = Cluster::start_with(|config| (config.compute_nodes, config.cuttable_links) = (2, true));
+    let (mut wires, mut returning) = (Vec::new(), Vec::new());
+    let writes = Vec::from_iter((0..64).map(|key| format!("SET k{key} 1")));
+    eventually("some keys are redirected, and some are not", || {
+        (wires, returning) = (Vec::from([0; 5].map(|node| cluster.connect(node))), Vec::new());
+        for wire in &mut wires {
+            returning.push(Vec::from_iter(wire.pipeline(&writes).unwrap().iter().map(|it| *it != ok())));
+        }
+        returning.iter().all(|keys| keys.contains(&true) && keys.contains(&false))
+    });
+    cluster.fleet.terminate(NodeId::Compute(1)).unwrap();
+    assert!(cluster.fleet.wait_for_exit(NodeId::Compute(1)).unwrap().success());
+    cluster.fleet.slow(NodeId::Compute(0), Duration::from_millis(50)).unwrap();
+
+    // On a busy machine any one sender may stall for long enough to seem done.
+    let is_answered_in_full = |(mut wire, returning): (Wire, Vec<bool>)| {
+        let write = |has_come_back| &writes[returning.iter().position(|&it| it == has_come_back).unwrap()];
+        send(&mut wire, &[write(true)]);
+        let are_sent = (0..TASKS).all(|_| {
+            thread::sleep(Duration::from_millis(30));
+            wire.stream.write_all(&encode(&[write(false)])).is_ok()
+        });
+        are_sent
+            && wire.receive().is_ok_and(|reply| error_code(&reply) == Some("TRYAGAIN"))
+            && (0..TASKS).all(|_| wire.receive().is_ok_and(|reply| reply == ok()))
+            && wire.is_closed()
+    };
+    assert!(wires.into_iter().zip(returning).any(is_answered_in_full));
+}

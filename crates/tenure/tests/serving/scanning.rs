@@ -33,6 +33,9 @@ fn names() -> Vec<String> {
 fn insist(wire: &mut Wire, command: &str) -> Value {
     let mut reply = Value::Null;
     eventually("a call is answered", || {
+        if error_code(&reply) == Some("TRYAGAIN") {
+            wire.connect_anew();
+        }
         reply = wire.call(command);
         error_code(&reply) != Some("TRYAGAIN")
     });

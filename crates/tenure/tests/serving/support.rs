@@ -110,6 +110,9 @@ impl Cluster {
 pub struct Wire {
     pub stream: TcpStream,
     replies: Replies,
+    ends: (IpAddr, SocketAddr),
+    /// What it has declared of its library.
+    greeting: Vec<String>,
 }
 
 impl Wire {
@@ -118,7 +121,14 @@ impl Wire {
     }
 
     pub fn connect_from(source: IpAddr, address: SocketAddr) -> io::Result<Wire> {
-        Ok(Wire { stream: dial(address, Some(source), PATIENCE)?, replies: Replies::default() })
+        let stream = dial(address, Some(source), PATIENCE)?;
+        Ok(Wire { stream, replies: Replies::default(), ends: (source, address), greeting: Vec::new() })
+    }
+
+    /// For after a `TRYAGAIN`, since a node's connection never serves what it has refused.
+    pub fn connect_anew(&mut self) {
+        let old = std::mem::replace(self, Wire::connect_from(self.ends.0, self.ends.1).unwrap());
+        self.pipeline(&old.greeting).unwrap();
     }
 
     pub fn receive(&mut self) -> io::Result<Value> {
@@ -129,6 +139,8 @@ impl Wire {
 
     /// Sends all the commands, whose words are separated by spaces, and then reads all the replies.
     pub fn pipeline(&mut self, commands: &[impl AsRef<str>]) -> io::Result<Vec<Value>> {
+        let greeting = commands.iter().map(AsRef::as_ref).filter(|it| it.starts_with("CLIENT SETINFO"));
+        self.greeting.extend(greeting.map(String::from));
         self.stream.write_all(&encode(commands))?;
         commands.iter().map(|_| self.receive()).collect()
     }

@@ -1,6 +1,7 @@
 use std::thread;
 use std::time::Duration;
 
+use tenure_fleet::{Gateway, NodeId, Port};
 use tenure_resp::Value;
 
 use crate::order::Takeover;
@@ -121,9 +122,32 @@ fn a_transaction_behind_a_watch_that_failed_does_not_run() {
     assert_eq!(wire.call("WATCH {t}"), ok());
     assert_eq!(error_code(&wire.call(&too_long)), Some("ERR"));
     assert_eq!(wire.pipeline(&write).unwrap()[2], Value::Null);
-    // A client that has seen the error watches nothing.
-    assert_eq!(error_code(&wire.call(&too_long)), Some("ERR"));
-    assert_eq!(wire.pipeline(&write).unwrap()[2], Value::Array(vec![Value::Integer(1)]));
+    // The program may never look at the error.
+    let too_many = format!("WATCH{}", " {t}".repeat(70_000));
+    for (watch, count) in [&too_long[..], &too_many, "WATCH {t} {u}", "WATCH"].into_iter().zip(1..) {
+        assert!(error_code(&wire.call(watch)).is_some());
+        assert_eq!(wire.pipeline(&write).unwrap()[2], Value::Null, "{watch:.20}");
+        assert_eq!(wire.pipeline(&write).unwrap()[2], Value::Array(vec![Value::Integer(count)]));
+    }
+}
+
+#[test]
+fn a_watch_that_an_outage_refused_spoils_only_its_own_slot() {
+    let mut cluster = Cluster::start(1, 1);
+    let gateway =
+        Gateway::start(&mut cluster.fleet, Port::reserve(0).unwrap(), &[], &Default::default()).unwrap();
+    cluster.fleet.kill(NodeId::Compute(0)).unwrap();
+    let mut wires = [(); 2].map(|()| Wire::connect(gateway.address()));
+    wires.iter_mut().for_each(|wire| assert_eq!(error_code(&wire.call("WATCH a")), Some("TRYAGAIN")));
+    cluster.fleet.restart(NodeId::Compute(0)).unwrap();
+    eventually("both keys are served", || {
+        Wire::connect(gateway.address()).call("DEL a b") == Value::Integer(0)
+    });
+    for (wire, (write, reply)) in
+        wires.iter_mut().zip([("SET a 1", Value::Null), ("SET b 1", Value::Array(vec![ok()]))])
+    {
+        assert_eq!(wire.pipeline(&["MULTI", write, "EXEC"]).unwrap()[2], reply);
+    }
 }
 
 #[test]
@@ -186,7 +210,7 @@ fn nothing_in_a_transaction_runs_before_exec_or_without_it() {
 fn a_library_that_may_not_watch_commits_nothing_by_overlooking_the_refusal() {
     let mut cluster = Cluster::start(1, 1);
     let port = cluster.add_with_port("--any-key-listen").1;
-    for (library, protocol) in [("ioredis", 2), ("GlideJS", 3), ("redis-rs", 3)] {
+    for (library, protocol) in [("ioredis", 2), ("GlideJS", 3), ("redis-rs", 3), ("redis-rs(manager)", 2)] {
         let mut wire = Wire::connect(port);
         wire.pipeline(&[format!("HELLO {protocol}"), format!("CLIENT SETINFO LIB-NAME {library}")]).unwrap();
         assert_eq!(error_code(&wire.pipeline(&["WATCH k", "GET k"]).unwrap()[0]), Some("ERR"));

@@ -256,6 +256,9 @@ impl Connection {
             poll_fn(|context| stream.poll_readable(context)).await;
             let received =
                 self.inbox.borrow_mut().fill(stream, message_bytes).map_err(|_| LinkLost::Closed)?;
+            if self.traffic.is_halted.get().is_some_and(|is_halted| is_halted()) {
+                return Err(LinkLost::Closed);
+            }
             self.traffic.bytes_in.update(|count| count + received as u64);
             self.heard.update(|heard| heard || received > 0);
             let drained = self.inbox.borrow().has_room();

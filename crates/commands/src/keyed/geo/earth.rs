@@ -106,8 +106,11 @@ pub(super) struct Cell {
 impl Cell {
     pub const WORLD: Cell = Cell { first_hash: 0, size: BITS + 1 };
 
+    /// At longitude 180, hashes are beyond 2^53, where doubles are even. Rounding up leaves each double in its own cell.
     pub fn scores(self) -> Range<f64> {
-        self.first_hash as f64..(self.first_hash + (1 << (2 * self.size))) as f64
+        let round_up =
+            |hash: u64| if (hash as f64 as u64) < hash { (hash as f64).next_up() } else { hash as f64 };
+        round_up(self.first_hash)..round_up(self.first_hash + (1 << (2 * self.size)))
     }
 
     pub fn is_smallest(self) -> bool {

@@ -9,6 +9,7 @@ use super::area::{Area, Found, Shape, Wanted};
 use super::earth::Point;
 use super::{POINT_BYTES, metres_in, place, reply_distance, reply_point};
 use crate::collection::Open;
+use crate::events::Event;
 use crate::failure::{Failure, Outcome, failure};
 use crate::keyed::arguments::Arguments;
 use crate::keyed::sort_by;
@@ -241,7 +242,10 @@ fn search(form: Form, request: &Request, keys: &mut Scope<'_>, reply: &mut Reply
             reply,
         )?
     };
-    stored.store(keys)
+    stored.store(
+        keys,
+        Event::sorted(if form == Form::SearchAndStore { "geosearchstore" } else { "georadiusstore" }),
+    )
 }
 
 pub(crate) fn geosearch(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {

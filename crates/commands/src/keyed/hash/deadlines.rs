@@ -3,7 +3,7 @@
 use tenure_resp::{Reply, Request};
 
 use super::read::reply_each;
-use super::{Field, Hash};
+use super::{Field, HEXPIRE, HSET, Hash};
 use crate::Scope;
 use crate::failure::{Failure, Outcome};
 use crate::keyed::deadline::Unit;
@@ -165,6 +165,10 @@ pub(crate) fn hsetex(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<
         for at in names.clone() {
             is_allowed &= hash.get(request.argument(at))?.is_some() == wanted;
         }
+    }
+    if is_allowed {
+        hash.tell(HSET);
+        deadline_ms.inspect(|_| hash.tell(HEXPIRE));
     }
     for at in names.filter(|_| is_allowed) {
         let (name, value) = (request.argument(at), request.argument(at + 1));

@@ -3,78 +3,66 @@
 //! ```text
 //! MEMBERS    scattered name          arrival << 1 | has a deadline: u32 | [deadline: u64] | value
 //! DEADLINES  deadline: u64 | name
-//! own bytes  next arrival: u32 | horizon: u64 | next deadline, or 0: u64 | last deadline, or 0: u64
+//! own bytes  its summary
 //! ```
 //!
 //! Numbers are big-endian. Arrivals keep the fields' order.
 //!
-//! S11: a field is gone exactly when its deadline is not after the *horizon*, which is stored and never falls. A
-//! command that finds the next deadline passed raises the horizon first, and so is a write. That takes constant time,
-//! however many fields it ends. Their entries are removed a few at a time, by that change and later ones.
+//! S11: a field is gone exactly when its deadline is not after the *horizon*, which is stored, and does not fall while any
+//! such field has an entry. A command that finds the next deadline passed raises the horizon first, and so is a write. That
+//! takes constant time, however many fields it ends. Their entries are removed a few at a time: by that change, by later
+//! ones, and by [`tidy`].
+
+use std::collections::HashSet;
 
 use bytes::{Buf, BufMut};
-use tenure_collections::{Collection, Direction, Error, KeyBuffer, Map, Pair, member_of, scattered};
+use tenure_collections::{
+    Cause, Collection, Direction, Error, KeyBuffer, Map, Pages, Summary, Update, member_of, scattered,
+};
 
 use super::Field;
-use crate::collection::{MEMBERS, Open, exactly};
+use crate::collection::{MEMBERS, Open};
 use crate::failure::Outcome;
-use crate::kinds::{FADING_HASH, MAPPED_HASH};
-use crate::{Keyspace, may_have_field_deadlines};
+use crate::{Keyspace, Scope, may_have_field_deadlines};
 
 const DEADLINES: Map = 1;
 const REMOVED_AT_ONCE: u64 = 256;
-
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Summary {
-    next_arrival: u32,
-    pub horizon_ms: u64,
-    /// The first after the horizon.
-    next_ms: Option<u64>,
-    /// Only if every field has one.
-    last_ms: Option<u64>,
-}
-
-impl Summary {
-    pub fn decode(stored: &[u8]) -> Result<Summary, Error> {
-        let mut stored = &if stored.is_empty() { [0; 28] } else { exactly(stored)? }[..];
-        let (next_arrival, horizon_ms) = (stored.get_u32(), stored.get_u64());
-        let [next_ms, last_ms] = [(); 2].map(|()| Some(stored.get_u64()).filter(|&ms| ms != 0));
-        Ok(Summary { next_arrival, horizon_ms, next_ms, last_ms })
-    }
-
-    fn encode(self) -> KeyBuffer {
-        let times = [self.horizon_ms, self.next_ms.unwrap_or(0), self.last_ms.unwrap_or(0)];
-        self.next_arrival
-            .to_be_bytes()
-            .into_iter()
-            .chain(times.into_iter().flat_map(u64::to_be_bytes))
-            .collect()
-    }
-
-    /// The kind and deadline of its record, if its key has this deadline. Without one, the record takes that of the
-    /// last field, so that the key goes even if nobody reads it.
-    pub fn record(self, own_deadline_ms: Option<u64>) -> (u8, Option<u64>) {
-        match (own_deadline_ms, self.last_ms) {
-            (None, Some(_)) => (FADING_HASH, self.last_ms),
-            _ => (MAPPED_HASH, own_deadline_ms),
-        }
-    }
-}
+/// Few enough for the pool's reserve. No client waits for them.
+const REMOVED_IN_SHORTAGE: u64 = 16;
+/// A change also removes an entry for each deadline that it sets, so that writers cannot outrun [`tidy`]. More than this
+/// many would take too much of its budget.
+const MOST_REPAID: u64 = 16 << 10;
+/// A longer name counts as several.
+const NAME_BYTES: usize = 1 << 10;
 
 /// Whether the key is a hash with fields that the next command on it will find expired.
 pub fn has_expired_fields(keys: &impl Keyspace, key: usize) -> bool {
     let next_ms = || {
         let entry = keys.get(key).filter(|entry| may_have_field_deadlines(entry.kind))?;
-        Summary::decode(Collection::open(entry.value, keys.pages()).ok()?.meta()).ok()?.next_ms
+        Summary::in_head(entry.value).ok()?.next_ms
     };
     next_ms().is_some_and(|next_ms| keys.has_passed(next_ms))
 }
+
+/// S49: one short step of ending a living hash's expired fields and removing their entries. The kind and deadline of its
+/// record stay right. `None` if a page is missing, or it is damaged.
+pub fn tidy(kind: u8, head: &[u8], pages: &dyn Pages, has_passed: impl Fn(u64) -> bool) -> Option<Update> {
+    let mut mapped = Mapped::of(Open::keyless(Collection::open(head, pages).ok()?, kind)).ok()?;
+    mapped.catch_up(has_passed);
+    (mapped.has_other_deadlines, mapped.is_tidied) = (true, true);
+    mapped.into_open().ok()??.into_update().ok()
+}
+
+/// Its arrival, its name and the rest.
+pub(crate) type Listed<'a> = (u32, &'a [u8], Field<'a>);
 
 pub(crate) struct Mapped<'a> {
     /// Its deadline is the key's own.
     pub open: Open<'a>,
     pub summary: Summary,
     has_other_deadlines: bool,
+    new_deadlines: u64,
+    is_tidied: bool,
 }
 
 /// An arrival and a field.
@@ -85,6 +73,16 @@ pub(crate) fn decode(mut stored: &[u8]) -> Result<(u32, Field<'_>), Error> {
     Ok((word >> 1, Field { value: stored, deadline_ms }))
 }
 
+fn list<'a>(name: &'a [u8], stored: &'a [u8]) -> Outcome<Listed<'a>> {
+    Ok(decode(stored).map(|(arrival, field)| (arrival, name, field))?)
+}
+
+impl Field<'_> {
+    pub(super) fn stored_bytes(&self) -> usize {
+        size_of::<u32>() + self.deadline_ms.map_or(0, |_| size_of::<u64>()) + self.value.len()
+    }
+}
+
 fn by_deadline(deadline_ms: u64, name: &[u8]) -> KeyBuffer {
     let mut key = KeyBuffer::from_slice(&deadline_ms.to_be_bytes());
     key.extend_from_slice(name);
@@ -92,8 +90,15 @@ fn by_deadline(deadline_ms: u64, name: &[u8]) -> KeyBuffer {
 }
 
 impl<'a> Mapped<'a> {
-    pub fn of(open: Open<'a>) -> Outcome<Mapped<'a>> {
-        Ok(Mapped { summary: Summary::decode(open.meta())?, open, has_other_deadlines: false })
+    pub fn of(mut open: Open<'a>) -> Outcome<Mapped<'a>> {
+        open.cause = Cause::Upkeep;
+        Ok(Mapped {
+            summary: Summary::decode(open.meta())?,
+            open,
+            has_other_deadlines: false,
+            new_deadlines: 0,
+            is_tidied: false,
+        })
     }
 
     /// Ends the fields whose deadlines have passed.
@@ -105,6 +110,7 @@ impl<'a> Mapped<'a> {
                 Some(passed_ms.saturating_add(step)).filter(|&later| has_passed(later)).unwrap_or(passed_ms);
         }
         (self.summary.horizon_ms, self.has_other_deadlines) = (passed_ms.max(self.summary.horizon_ms), true);
+        self.open.cause = self.open.cause.max(Cause::Expiry);
     }
 
     pub fn is_gone(&self, deadline_ms: u64) -> bool {
@@ -131,6 +137,15 @@ impl<'a> Mapped<'a> {
         Ok(self.open.prefetch(MEMBERS, names.map(scattered))?)
     }
 
+    pub fn prefetch_names<'n>(&self, names: impl Iterator<Item = &'n [u8]>) -> Outcome {
+        Ok(self.open.prefetch_keys(MEMBERS, names.map(scattered))?)
+    }
+
+    /// Those that have passed count too.
+    pub fn has_deadlines(&self) -> bool {
+        self.open.len(DEADLINES) > 0
+    }
+
     /// From its stored form, unless it is gone.
     pub fn living<'s>(&self, stored: &'s [u8]) -> Outcome<Option<(u32, Field<'s>)>> {
         Ok(Some(decode(stored)?).filter(|(_, field)| !field.deadline_ms.is_some_and(|ms| self.is_gone(ms))))
@@ -141,14 +156,72 @@ impl<'a> Mapped<'a> {
         Ok(self.living(stored)?.map(|(_, field)| field))
     }
 
-    /// Each field that is not gone, after its arrival.
-    pub fn all(&self) -> Outcome<Vec<(u32, Pair<'_>)>> {
-        let mut all = Vec::new();
-        for pair in self.open.iter(MEMBERS)? {
-            let (key, stored) = pair?;
-            all.extend(self.living(stored)?.map(|(arrival, field)| (arrival, (member_of(key), field.value))));
+    /// The deadlines and names of the first `most` fields that are gone and have entries.
+    fn gone(&self, most: u64) -> Outcome<impl Iterator<Item = Result<(u64, &[u8]), Error>>> {
+        let keys = self.open.range(DEADLINES, &[], Some(&self.beyond_horizon()), Direction::Up)?;
+        let most = if self.summary.horizon_ms == 0 { 0 } else { most };
+        Ok(keys.limit(most).keys().map(|key| {
+            let (deadline_ms, name) = key?.split_first_chunk().ok_or(Error::Damaged)?;
+            Ok((u64::from_be_bytes(*deadline_ms), name))
+        }))
+    }
+
+    fn gone_names<'s, Names: FromIterator<&'s [u8]>>(&'s self) -> Outcome<Names> {
+        self.gone(u64::MAX)?.map(|gone| Ok(gone?.1)).collect()
+    }
+
+    /// The ranks of their entries, in no order.
+    pub fn gone_ranks(&self) -> Outcome<Vec<u64>> {
+        let names: Vec<_> = self.gone_names()?;
+        self.open.prefetch_keys(MEMBERS, names.iter().map(|name| scattered(name)))?;
+        names.into_iter().map(|name| Ok(self.open.rank(MEMBERS, &scattered(name))?)).collect()
+    }
+
+    /// Each field that is not gone. The long values of the others are not loaded.
+    pub fn all(&self) -> Outcome<Vec<Listed<'_>>> {
+        if self.gone_count()? == 0 {
+            return self.open.iter(MEMBERS)?.map(|pair| list(member_of(pair?.0), pair?.1)).collect();
         }
-        Ok(all)
+        let names = self.names()?;
+        self.prefetch(names.iter().copied())?;
+        let get = |name| list(name, self.open.get(MEMBERS, &scattered(name))?.ok_or(Error::Damaged)?);
+        names.into_iter().map(get).collect()
+    }
+
+    /// Of those fields. No long value is loaded.
+    pub fn names(&self) -> Outcome<Vec<&[u8]>> {
+        let gone: HashSet<_> = self.gone_names()?;
+        let names = self.open.iter(MEMBERS)?.keys().map(|key| key.map(member_of));
+        Ok(names.filter(|name| !name.is_ok_and(|name| gone.contains(name))).collect::<Result<_, _>>()?)
+    }
+
+    /// Some of those fields, unless they are stored in more than `most_bytes`.
+    pub fn list_within<'s>(
+        &'s self,
+        names: &[&'s [u8]],
+        most_bytes: usize,
+    ) -> Outcome<Option<Vec<Listed<'s>>>> {
+        let values =
+            self.open.values_within(MEMBERS, names.iter().map(|name| scattered(name)), most_bytes)?;
+        values
+            .map(|values| names.iter().zip(values).map(|(name, stored)| list(name, stored)).collect())
+            .transpose()
+    }
+
+    /// The first key's living fields, as a hash for the second. `None` unless they are the lesser part of its entries.
+    pub fn copy_if_mostly_gone(keys: &'a Scope<'_>, kind: u8) -> Outcome<Option<Update>> {
+        let mut source = Mapped::of(Open::existing(keys, 0, kind)?)?;
+        source.catch_up(|ms| keys.has_passed(ms));
+        if source.gone_count()? <= source.count()? {
+            return Ok(None);
+        }
+        let mut copy = Mapped::of(Open::replacing(keys, 1, kind))?;
+        for (arrival, name, field) in source.all()? {
+            copy.summary.next_arrival = arrival;
+            copy.change(name, Some(field))?;
+        }
+        copy.summary.next_arrival = source.summary.next_arrival;
+        Ok(copy.into_open()?.map(Open::into_update).transpose()?)
     }
 
     pub fn entries(&self) -> &Open<'a> {
@@ -158,6 +231,13 @@ impl<'a> Mapped<'a> {
     /// `None` removes the field. Returns whether it was there.
     pub fn change(&mut self, name: &[u8], new: Option<Field<'_>>) -> Outcome<bool> {
         let key = scattered(name);
+        if new.is_none() && !self.has_deadlines() {
+            let was_there = self.open.remove(MEMBERS, &key)?;
+            if was_there {
+                (self.has_other_deadlines, self.open.cause) = (true, Cause::Command);
+            }
+            return Ok(was_there);
+        }
         let old = self.open.get(MEMBERS, &key)?.map(decode).transpose()?;
         let old = old.map(|(arrival, field)| (arrival, field.deadline_ms));
         let (old_ms, new_ms) = (old.and_then(|(_, ms)| ms), new.and_then(|field| field.deadline_ms));
@@ -165,13 +245,17 @@ impl<'a> Mapped<'a> {
         if old_ms != new_ms {
             old_ms.map(|ms| self.open.remove_present(DEADLINES, &by_deadline(ms, name))).transpose()?;
             new_ms.map(|ms| self.open.put_new(DEADLINES, &by_deadline(ms, name), &[])).transpose()?;
+            self.new_deadlines += u64::from(new_ms.is_some());
         }
         self.has_other_deadlines |= old_ms != new_ms || old.is_some() != new.is_some();
+        if arrival.is_some() || new.is_some() {
+            self.open.cause = Cause::Command;
+        }
         let Some(new) = new else {
             self.open.remove(MEMBERS, &key)?;
             return Ok(arrival.is_some());
         };
-        let mut stored = Vec::with_capacity(12 + new.value.len());
+        let mut stored = Vec::with_capacity(new.stored_bytes());
         stored.put_u32(arrival.unwrap_or(self.summary.next_arrival) << 1 | u32::from(new_ms.is_some()));
         new_ms.inspect(|&ms| stored.put_u64(ms));
         stored.put_slice(new.value);
@@ -201,18 +285,48 @@ impl<'a> Mapped<'a> {
             if self.count()? == 0 {
                 return Ok(None);
             }
-            let gone = self.open.range(DEADLINES, &[], Some(&self.beyond_horizon()), Direction::Up)?;
-            let gone = gone.limit(REMOVED_AT_ONCE).keys().map(|key| key.map(KeyBuffer::from_slice));
-            for key in gone.collect::<Result<Vec<_>, _>>()? {
-                self.change(key.get(size_of::<u64>()..).ok_or(Error::Damaged)?, None)?;
-            }
-            let all_have_one = self.open.len(DEADLINES) == self.open.count();
+            self.remove_some_gone()?;
             self.summary.next_ms = self.first_deadline(Direction::Up)?;
-            self.summary.last_ms = if all_have_one { self.first_deadline(Direction::Down)? } else { None };
+            self.summary.last_ms = self.last_deadline()?;
             self.open.set_meta(&self.summary.encode());
         }
         (self.open.kind, self.open.deadline_ms) = self.summary.record(self.open.deadline_ms);
         Ok(Some(self.open))
+    }
+
+    fn remove_some_gone(&mut self) -> Outcome {
+        let (gone, mut doomed) = (self.gone_count()?, Vec::new());
+        let unasked = match self.open.are_removals_dear() {
+            true => REMOVED_IN_SHORTAGE * u64::from(self.is_tidied),
+            false => REMOVED_AT_ONCE,
+        };
+        let mut allowed = unasked + self.new_deadlines.min(MOST_REPAID);
+        for field in self.gone(allowed.min(gone))? {
+            let (deadline_ms, name) = field?;
+            doomed.push((by_deadline(deadline_ms, name), scattered(name)));
+            allowed = allowed.saturating_sub(1 + (name.len() / NAME_BYTES) as u64);
+            if allowed == 0 {
+                break;
+            }
+        }
+        self.open.prefetch_keys(MEMBERS, doomed.iter().map(|(_, key)| key))?;
+        for (filed, key) in &doomed {
+            self.open.remove_present(DEADLINES, filed)?;
+            self.open.remove(MEMBERS, key)?;
+        }
+        if doomed.len() as u64 == gone {
+            self.summary.horizon_ms = 0;
+        }
+        Ok(())
+    }
+
+    /// Only if every field has one.
+    fn last_deadline(&self) -> Outcome<Option<u64>> {
+        if self.open.len(DEADLINES) == self.open.count() {
+            self.first_deadline(Direction::Down)
+        } else {
+            Ok(None)
+        }
     }
 
     fn first_deadline(&self, direction: Direction) -> Outcome<Option<u64>> {
@@ -237,6 +351,7 @@ impl<'a> Mapped<'a> {
             }
         }
         Ok(deadlines == self.open.len(DEADLINES)
-            && self.summary.next_ms == self.first_deadline(Direction::Up)?)
+            && self.summary.next_ms == self.first_deadline(Direction::Up)?
+            && self.summary.last_ms == self.last_deadline()?)
     }
 }

@@ -3,13 +3,17 @@
 use tenure_collections::{Error, Pair, member_of};
 use tenure_resp::{Reply, Request};
 
-use super::{Form, Hash, ORDERED_FIELDS};
+use super::mapped::Mapped;
+use super::{Form, Hash, ORDERED_FIELDS, pairs_of};
 use crate::collection::MEMBERS;
 use crate::failure::{Failure, Outcome};
-use crate::keyed::MAX_REPLY_BYTES;
 use crate::keyed::sample::Sample;
 use crate::keyed::scan::Scan;
+use crate::keyed::{MAX_REPLY_BYTES, sort_by};
 use crate::{HASH, Scope};
+
+/// Finding a field's rank takes as long as listing this many.
+const RANKED_LIKE_LISTED: u64 = 16;
 
 pub(super) fn reading(
     keys: &mut Scope<'_>,
@@ -77,7 +81,7 @@ pub(crate) fn list<const NAMES: bool, const VALUES: bool>(
     reply: &mut Reply<'_>,
 ) -> Outcome {
     reading(keys, reply, |hash, reply| {
-        let pairs = hash.all()?;
+        let pairs = if VALUES { hash.all()? } else { hash.names()? };
         if NAMES && VALUES {
             reply.map(pairs.len())
         } else {
@@ -98,20 +102,36 @@ pub(crate) fn list<const NAMES: bool, const VALUES: bool>(
 pub(crate) fn hrandfield(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let sample = Sample::parse(request, Some("withvalues"))?;
     reading(keys, reply, |hash, reply| {
-        // Ranks would count the fields that are gone.
         let ranked = match &hash.form {
-            Form::Mapped(mapped) if mapped.gone_count()? == 0 => Some(mapped),
+            Form::Mapped(mapped) if mapped.gone_count()? <= mapped.count()? / RANKED_LIKE_LISTED => {
+                Some(mapped)
+            }
             _ => None,
         };
         let listed = if ranked.is_none() { hash.all()? } else { Default::default() };
-        sample.reply(hash.count()?, hash.keys, reply, |rank, with_value, reply| {
-            let (name, value) = match ranked {
-                Some(mapped) => {
-                    let (key, stored) = mapped.entries().at(MEMBERS, rank)?.ok_or(Error::Damaged)?;
-                    (member_of(key), mapped.living(stored)?.ok_or(Error::Damaged)?.1.value)
-                }
-                None => *listed.get(rank as usize).ok_or(Error::Damaged)?,
+        // Ranks count the fields that are gone. This has how many living ones come before each.
+        let mut gaps = ranked.map_or(Ok(Vec::new()), Mapped::gone_ranks)?;
+        sort_by(&mut gaps, hash.keys, &u64::cmp)?;
+        gaps.iter_mut().zip(0..).for_each(|(rank, gone)| *rank = rank.saturating_sub(gone));
+        let find = |ranks: &[u64], with_values: bool| -> Outcome<Vec<Pair<'_>>> {
+            let Some(mapped) = ranked else {
+                return ranks
+                    .iter()
+                    .map(|&rank| Ok(*listed.get(rank as usize).ok_or(Error::Damaged)?))
+                    .collect();
             };
+            let among_all = |&rank: &u64| rank + gaps.partition_point(|&living| living <= rank) as u64;
+            let ranks = Vec::from_iter(ranks.iter().map(among_all));
+            let mut pairs = mapped.entries().at_each(MEMBERS, &ranks, with_values)?;
+            for (name, value) in &mut pairs {
+                *name = member_of(name);
+                if with_values {
+                    *value = mapped.living(value)?.ok_or(Error::Damaged)?.1.value;
+                }
+            }
+            Ok(pairs)
+        };
+        sample.reply(hash.count()?, hash.keys, reply, find, |(name, value), with_value, reply| {
             hash.keys.hold(name.len() + value.len())?;
             [name].into_iter().chain(with_value.then_some(value)).for_each(|item| reply.bulk(item));
             Ok(())
@@ -119,20 +139,21 @@ pub(crate) fn hrandfield(request: &Request, keys: &mut Scope<'_>, reply: &mut Re
     })
 }
 
-/// The first page of a small or flat hash has every match, as in Valkey.
+/// The first page of a small or flat hash has every match, as in Valkey, unless its values are very long.
 pub(crate) fn hscan(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let cursor = Scan::cursor(request)?;
     reading(keys, reply, |hash, reply| {
         let scan = Scan::parse(request, cursor, HASH, hash.keys.get(0).is_some())?;
         let page = match &hash.form {
-            Form::Mapped(mapped) if mapped.entries().count() > ORDERED_FIELDS as u64 => {
-                let ((entries, next), mut pairs) = (scan.page(mapped.entries())?, Vec::new());
+            Form::Mapped(mapped) => {
+                let is_small = mapped.entries().count() <= ORDERED_FIELDS as u64;
+                let ((entries, next), mut fields) = (scan.page_of(mapped.entries(), is_small)?, Vec::new());
                 for (name, stored) in entries {
-                    pairs.extend(mapped.living(stored)?.map(|(_, field)| (name, field.value)));
+                    fields.extend(mapped.living(stored)?.map(|(arrival, field)| (arrival, name, field)));
                 }
-                (pairs, next)
+                (pairs_of(fields, is_small).into_vec(), next)
             }
-            _ => (hash.all()?.into_vec(), 0),
+            Form::Flat(_) => (hash.all()?.into_vec(), 0),
         };
         scan.reply(page, hash.keys, reply, |value, reply| {
             reply.bulk(value);

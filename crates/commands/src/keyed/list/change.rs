@@ -6,6 +6,7 @@ use tenure_resp::{Reply, Request};
 use super::{List, direction, key_of};
 use crate::Scope;
 use crate::collection::MEMBERS;
+use crate::events::Event;
 use crate::failure::{Failure, Outcome};
 use crate::keyed::arguments::{from_end, negatable, ranks_between};
 use crate::keyed::integer;
@@ -19,7 +20,7 @@ pub(crate) fn lset(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_
     let key = key_of(list.place_at(index)?);
     list.0.put(MEMBERS, &key, request.argument(3))?;
     reply.ok();
-    list.finish()?.store(keys)
+    list.finish()?.store_telling(keys, [Event::list("lset")])
 }
 
 pub(crate) fn linsert(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -35,7 +36,7 @@ pub(crate) fn linsert(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply
     };
     list.insert(pivot + u64::from(is_after), request.argument(4))?;
     reply.count(list.count() as usize);
-    list.finish()?.store(keys)
+    list.finish()?.store(keys, Event::list("linsert"))
 }
 
 pub(crate) fn lrem(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -50,14 +51,15 @@ pub(crate) fn lrem(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_
     }
     reply.count(found.len());
     found.iter().try_for_each(|key| list.0.remove(MEMBERS, key).map(drop))?;
-    list.finish()?.store(keys)
+    list.finish()?.store(keys, Event::list("lrem"))
 }
 
 pub(crate) fn ltrim(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let (first, last) = (integer(request.argument(2))?, integer(request.argument(3))?);
     let mut list = List::open(keys, 0)?;
     let kept = ranks_between(first, last, list.count());
-    list.0.keep_ranks(MEMBERS, kept)?;
+    let event = list.0.exists.then_some(Event::list("ltrim"));
+    list.0.trim_to(MEMBERS, kept)?;
     reply.ok();
-    list.finish()?.store(keys)
+    list.finish()?.store_telling(keys, event)
 }

@@ -6,9 +6,18 @@ use tenure_resp::{Reply, Request};
 use super::{ENDS, List, direction};
 use crate::collection::MEMBERS;
 use crate::database::plain_name;
+use crate::events::Event;
 use crate::failure::Outcome;
 use crate::keyed::arguments::{PopFromAny, found_nothing, from_end, part_of, pop_count, timeout_ms};
 use crate::{Rejection, Scope};
+
+fn pushed(end: Direction) -> Event {
+    Event::list(if end == Direction::Up { "lpush" } else { "rpush" })
+}
+
+fn popped(end: Direction) -> Event {
+    Event::list(if end == Direction::Up { "lpop" } else { "rpop" })
+}
 
 pub(crate) fn push<const END: bool>(
     request: &Request,
@@ -18,7 +27,7 @@ pub(crate) fn push<const END: bool>(
     let mut list = List::open(keys, 0)?;
     request.arguments_from(2).try_for_each(|element| list.push(direction(END), element))?;
     reply.count(list.count() as usize);
-    list.finish()?.store(keys)
+    list.finish()?.store(keys, pushed(direction(END)))
 }
 
 pub(crate) fn pushx<const END: bool>(
@@ -96,8 +105,8 @@ fn take(
         reply.array((indices.end - indices.start) as usize);
     }
     list.reply_elements(indices.clone(), from, reply)?;
-    list.0.remove_ranks(MEMBERS, indices)?;
-    list.finish()?.store(keys)
+    list.0.trim_off(MEMBERS, None, indices)?;
+    list.finish()?.store(keys, popped(from))
 }
 
 /// `LMOVE` and `BLMOVE`.
@@ -121,7 +130,7 @@ fn move_one(
 ) -> Outcome {
     timeout.map(timeout_ms).transpose()?;
     let mut source = List::open(keys, 0)?;
-    if source.count() == 0 && timeout.is_some() && keys.is_alone {
+    if source.count() == 0 && timeout.is_some() && keys.is_alone() {
         return found_nothing(true, keys, reply);
     } else if source.count() == 0 {
         reply.null();
@@ -133,9 +142,11 @@ fn move_one(
     reply.bulk(&element);
     if request.argument(1) == request.argument(2) {
         source.push(to, &element)?;
-        return source.finish()?.store(keys);
+        return source.finish()?.store_telling(keys, [pushed(to), popped(from)]);
     }
     let mut destination = List::open(keys, 1)?;
     destination.push(to, &element)?;
-    [source.finish()?, destination.finish()?].into_iter().try_for_each(|list| list.store(keys))
+    let (source, destination) = (source.finish()?, destination.finish()?);
+    destination.store(keys, pushed(to))?;
+    source.store(keys, popped(from))
 }

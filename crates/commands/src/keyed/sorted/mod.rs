@@ -9,7 +9,7 @@ pub(crate) mod write;
 
 use std::ops::Range;
 
-use tenure_collections::{Direction, Error, KeyBuffer, Map, scattered};
+use tenure_collections::{Direction, Error, KeyBuffer, Map, Mirror, member_of, scattered};
 use tenure_resp::Reply;
 
 use super::sample::begin_pairs;
@@ -20,6 +20,19 @@ use crate::{SORTED_SET, Scope};
 
 pub(crate) const ORDER: Map = 1;
 const SIGN: u64 = 1 << 63;
+
+const BY_MEMBER: Mirror = Mirror {
+    map: MEMBERS,
+    original: |(key, score)| {
+        let mut ordered = KeyBuffer::from_slice(score);
+        ordered.extend_from_slice(member_of(key));
+        Ok(ordered)
+    },
+    image: |key| {
+        let (score, member) = key.split_at_checked(size_of::<f64>()).ok_or(Error::Damaged)?;
+        Ok((scattered(member), KeyBuffer::from_slice(score)))
+    },
+};
 
 /// A score and its member.
 pub(crate) type Scored<'a> = (f64, &'a [u8]);
@@ -100,21 +113,10 @@ impl<'a> SortedSet<'a> {
         Ok(self.0.remove_present(ORDER, &ordered(score, member))?)
     }
 
-    pub fn remove_ranks(&mut self, ranks: Range<u64>) -> Outcome {
-        if self.0.is_quicker_to_rebuild(2 * self.count().saturating_sub(ranks.end - ranks.start)) {
-            let mut kept = Vec::new();
-            for ranks in [0..ranks.start, ranks.end..self.count()] {
-                for scored in self.ranks(ranks, Direction::Up)? {
-                    let (score, member) = scored?;
-                    kept.push((MEMBERS, scattered(member), KeyBuffer::from_slice(&encode_score(score))));
-                    kept.push((ORDER, ordered(score, member), KeyBuffer::new()));
-                }
-            }
-            return Ok(self.0.keep_only(kept)?);
-        }
-        let keys =
-            self.0.ranks(ORDER, ranks, Direction::Up)?.keys().map(|key| key.map(KeyBuffer::from_slice));
-        keys.collect::<Result<Vec<_>, _>>()?.iter().try_for_each(|key| self.remove(scored(Ok(key))?))
+    /// Removes the members of these ranks, and finishes.
+    pub fn finish_without(mut self, ranks: Range<u64>) -> Outcome<Finished> {
+        self.0.trim_off(ORDER, Some(BY_MEMBER), ranks)?;
+        self.finish()
     }
 
     /// How many members come before this one, which need not be there.

@@ -6,6 +6,7 @@ use tenure_collections::{Direction, KeyBuffer};
 use tenure_resp::{Reply, Request};
 
 use super::{ORDER, SortedSet, direction, encode_score, reply_members, scored};
+use crate::events::Event;
 use crate::failure::{Failure, Outcome};
 use crate::keyed::arguments::{Arguments, part_of, ranks_between};
 use crate::keyed::integer;
@@ -193,7 +194,7 @@ pub(crate) fn zrangestore(request: &Request, keys: &mut Scope<'_>, reply: &mut R
         let source = SortedSet::open(keys, 1)?;
         SortedSet::replace(keys, 0, source.ranks(query.ranks(&source)?, Direction::Up)?, reply)?
     };
-    stored.store(keys)
+    stored.store(keys, Event::sorted("zrangestore"))
 }
 
 pub(crate) fn zcount<const BY: u8>(
@@ -209,9 +210,9 @@ pub(crate) fn zremrange<const BY: u8>(
     keys: &mut Scope<'_>,
     reply: &mut Reply<'_>,
 ) -> Outcome {
-    let (mut set, ranks) = count_range(BY, request, keys, reply)?;
-    set.remove_ranks(ranks)?;
-    set.finish()?.store(keys)
+    let (set, ranks) = count_range(BY, request, keys, reply)?;
+    let name = ["zremrangebyrank", "zremrangebyscore", "zremrangebylex"][usize::from(BY)];
+    set.finish_without(ranks)?.store(keys, Event::sorted(name))
 }
 
 fn count_range<'a>(

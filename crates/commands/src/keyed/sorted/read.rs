@@ -2,7 +2,7 @@
 
 use tenure_resp::{Reply, Request};
 
-use super::{SortedSet, decode_score, reply_member, reply_score};
+use super::{ORDER, SortedSet, decode_score, reply_member, reply_score, scored};
 use crate::double::{double_text, reply_double};
 use crate::failure::Outcome;
 use crate::keyed::arguments::Arguments;
@@ -60,8 +60,9 @@ pub(crate) fn zrank<const FROM_HIGHEST: bool>(
 pub(crate) fn zrandmember(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let sample = Sample::parse(request, Some("withscores"))?;
     let set = SortedSet::open(keys, 0)?;
-    sample.reply(set.count(), keys, reply, |rank, with_score, reply| {
-        set.at(rank).map(|scored| reply_member(scored, with_score, reply))
+    let find = |ranks: &[u64], _| Ok(set.0.at_each(ORDER, ranks, false)?);
+    sample.reply(set.count(), keys, reply, find, |(key, _), with_score, reply| {
+        scored(Ok(key)).map(|scored| reply_member(scored, with_score, reply))
     })
 }
 

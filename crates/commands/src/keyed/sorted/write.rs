@@ -6,6 +6,7 @@ use tenure_resp::{Reply, Request};
 use super::{Scored, SortedSet, direction, reply_member, reply_members, reply_score};
 use crate::Scope;
 use crate::database::plain_name;
+use crate::events::Event;
 use crate::failure::{Failure, Outcome};
 use crate::keyed::arguments::{Arguments, PopFromAny, float, found_nothing, part_of, pop_count, timeout_ms};
 
@@ -61,7 +62,7 @@ impl Adding {
         } else {
             reply.count(counted)
         }
-        set.finish()?.store(keys)
+        set.finish()?.store(keys, Event::sorted(if self.increments { "zincr" } else { "zadd" }))
     }
 }
 
@@ -100,7 +101,11 @@ pub(crate) fn zrem(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_
         }
     }
     reply.count((before - set.count()) as usize);
-    set.finish()?.store(keys)
+    set.finish()?.store(keys, Event::sorted("zrem"))
+}
+
+fn popped(end: Direction) -> Event {
+    Event::sorted(if end == Direction::Up { "zpopmin" } else { "zpopmax" })
 }
 
 pub(crate) fn zpop<const END: bool>(
@@ -109,7 +114,7 @@ pub(crate) fn zpop<const END: bool>(
     reply: &mut Reply<'_>,
 ) -> Outcome {
     let count = pop_count(request)?;
-    let mut set = SortedSet::open(keys, 0)?;
+    let set = SortedSet::open(keys, 0)?;
     let ranks = part_of(0..set.count(), direction(END), 0, count.unwrap_or(1));
     if count.is_none() && !ranks.is_empty() {
         reply.array(2);
@@ -117,8 +122,7 @@ pub(crate) fn zpop<const END: bool>(
     } else {
         reply_members(ranks.end - ranks.start, set.ranks(ranks.clone(), direction(END))?, true, reply)?;
     }
-    set.remove_ranks(ranks)?;
-    set.finish()?.store(keys)
+    set.finish_without(ranks)?.store(keys, popped(direction(END)))
 }
 
 pub(crate) fn bzpop<const END: bool>(
@@ -128,15 +132,14 @@ pub(crate) fn bzpop<const END: bool>(
 ) -> Outcome {
     let key_count = request.argument_count() - 2;
     timeout_ms(request.argument(key_count + 1))?;
-    let Some((key, mut set)) = first_with_members(keys, key_count)? else {
+    let Some((key, set)) = first_with_members(keys, key_count)? else {
         return found_nothing(true, keys, reply);
     };
     let ranks = part_of(0..set.count(), direction(END), 0, 1);
     reply.array(3);
     reply.bulk(plain_name(request.argument(1 + key)));
     reply_member(set.at(ranks.start)?, true, reply);
-    set.remove_ranks(ranks)?;
-    set.finish()?.store(keys)
+    set.finish_without(ranks)?.store(keys, popped(direction(END)))
 }
 
 pub(crate) fn zmpop<const BLOCKS: bool>(
@@ -149,15 +152,14 @@ pub(crate) fn zmpop<const BLOCKS: bool>(
     if BLOCKS {
         timeout_ms(request.argument(1))?;
     }
-    let Some((key, mut set)) = first_with_members(keys, key_count)? else {
+    let Some((key, set)) = first_with_members(keys, key_count)? else {
         return found_nothing(BLOCKS, keys, reply);
     };
     let ranks = part_of(0..set.count(), direction, 0, count);
     reply.array(2);
     reply.bulk(plain_name(request.argument(at + 1 + key)));
     reply_pairs(&set, ranks.clone(), direction, reply)?;
-    set.remove_ranks(ranks)?;
-    set.finish()?.store(keys)
+    set.finish_without(ranks)?.store(keys, popped(direction))
 }
 
 /// Each member and its score are an array, in either protocol.

@@ -29,7 +29,7 @@ pub(crate) fn xack(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_
         }
     }
     reply.count(count);
-    if count > 0 { stream.finish()?.store(keys) } else { Ok(()) }
+    if count > 0 { stream.finish()?.store_telling(keys, None) } else { Ok(()) }
 }
 
 pub(crate) fn xpending(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -192,7 +192,8 @@ pub(crate) fn xclaim(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<
         }
     }
     claim.conclude(&mut stream, keys, reply)?;
-    stream.finish()?.store(keys)
+    let event = stream.consumer_event();
+    stream.finish()?.store_telling(keys, event)
 }
 
 pub(crate) fn xautoclaim(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -227,5 +228,6 @@ pub(crate) fn xautoclaim(request: &Request, keys: &mut Scope<'_>, reply: &mut Re
     claim.conclude(&mut stream, keys, reply)?;
     reply.array(claim.deleted.len());
     claim.deleted.iter().for_each(|id| id.reply(reply));
-    stream.finish()?.store(keys)
+    let event = stream.consumer_event();
+    stream.finish()?.store_telling(keys, event)
 }

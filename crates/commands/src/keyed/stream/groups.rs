@@ -13,10 +13,11 @@
 use std::ops::RangeInclusive;
 
 use bytes::Buf;
-use tenure_collections::{Direction, Error, KeyBuffer, Map};
+use tenure_collections::{Direction, Error, KeyBuffer, Map, Pair};
 
 use super::{EVERYTHING, Id, Stream, joined};
 use crate::collection::exactly;
+use crate::events::Event;
 use crate::failure::Outcome;
 
 pub(super) const GROUPS: Map = 1;
@@ -25,6 +26,8 @@ pub(super) const PENDING: Map = 3;
 pub(super) const OWNED: Map = 4;
 /// A consumer that only asks is noted as seen at most this often, since that is a write.
 const SEEN_PRECISION_MS: u64 = 1000;
+/// A pending entry of such a consumer is short enough to be removed unread.
+const SHORT_NAME_BYTES: usize = 48;
 
 #[derive(Clone, Copy)]
 pub struct Group {
@@ -53,6 +56,13 @@ fn prefix(names: &[&[u8]]) -> KeyBuffer {
 fn beyond(prefix: &[u8]) -> KeyBuffer {
     let last = prefix.iter().rposition(|&byte| byte < u8::MAX).expect("no name is that long");
     joined(&[&prefix[..last], &[prefix[last] + 1]])
+}
+
+/// From an entry of [`PENDING`].
+fn owned_key((key, stored): Pair<'_>) -> Result<KeyBuffer, Error> {
+    let (group, id) = key.split_last_chunk::<{ size_of::<Id>() }>().ok_or(Error::Damaged)?;
+    let consumer = Pending::decode(stored)?.consumer;
+    Ok(joined(&[group, &(consumer.len() as u32).to_be_bytes(), &consumer, id]))
 }
 
 fn optional(number: Option<u64>) -> [u8; 8] {
@@ -106,13 +116,12 @@ impl Stream<'_> {
         Ok(())
     }
 
-    /// Returns whether it existed.
+    /// Returns whether it existed. The stream can then only be finished.
     pub(super) fn remove_group(&mut self, name: &[u8]) -> Outcome<bool> {
-        let prefix = prefix(&[name]);
-        for map in [CONSUMERS, PENDING, OWNED] {
-            self.open.remove_range(map, &prefix, Some(&beyond(&prefix)))?;
-        }
-        Ok(self.open.remove(GROUPS, name)?)
+        let (prefix, existed) = (prefix(&[name]), self.open.remove(GROUPS, name)?);
+        self.open
+            .trim_ranges(&[CONSUMERS, PENDING, OWNED].map(|map| (map, prefix.clone()..beyond(&prefix))))?;
+        Ok(existed)
     }
 
     pub(super) fn consumer(&self, group: &[u8], name: &[u8]) -> Outcome<Option<Consumer>> {
@@ -146,6 +155,7 @@ impl Stream<'_> {
         was_active: bool,
     ) -> Outcome {
         let old = self.consumer(group, name)?;
+        self.has_new_consumer |= old.is_none();
         if !was_active && old.is_some_and(|old| now_ms.abs_diff(old.seen_ms) < SEEN_PRECISION_MS) {
             return Ok(());
         }
@@ -153,12 +163,35 @@ impl Stream<'_> {
         self.put_consumer(group, name, Consumer { seen_ms: now_ms, active_ms })
     }
 
-    /// Returns how many entries it had pending.
+    /// For a command that has [noted](Self::note_consumer) one.
+    pub(super) fn consumer_event(&self) -> Option<Event> {
+        self.has_new_consumer.then_some(Event::stream("xgroup-createconsumer"))
+    }
+
+    /// Returns how many entries it had pending. The stream can then only be finished.
     pub(super) fn remove_consumer(&mut self, group: &[u8], name: &[u8]) -> Outcome<usize> {
-        let owned = self.pending_in(group, Some(name), EVERYTHING, u64::MAX)?.collect::<Outcome<Vec<_>>>()?;
-        owned.iter().try_for_each(|&(id, _)| self.acknowledge(group, id).map(drop))?;
-        self.open.remove(CONSUMERS, &joined(&[&prefix(&[group]), name]))?;
-        Ok(owned.len())
+        let (all, own, count) =
+            (prefix(&[group]), prefix(&[group, name]), self.pending_count(group, Some(name))?);
+        self.open.remove(CONSUMERS, &joined(&[&all, name]))?;
+        let [first, last] =
+            [Direction::Up, Direction::Down].map(|direction| self.end_in(OWNED, &own, direction));
+        let Some((first, last)) = first?.zip(last?) else { return Ok(0) };
+        let owned = (OWNED, own.clone()..beyond(&own));
+        let among = (PENDING, joined(&[&all, &first.bytes()])..joined(&[&all, &last.bytes(), &[0]]));
+        if self.open.trim_mirrored(&owned, &among, owned_key)? {
+            return Ok(count);
+        }
+        let keys = self.walk(OWNED, &own, EVERYTHING, Direction::Up)?.limit(count as u64).keys();
+        let keys =
+            keys.map(|key| Ok(joined(&[&all, &Id::ending(key?)?.bytes()]))).collect::<Outcome<Vec<_>>>()?;
+        if name.len() <= SHORT_NAME_BYTES {
+            keys.iter().try_for_each(|key| self.open.remove_present(PENDING, key))?;
+        } else {
+            self.open.prefetch_keys(PENDING, keys.iter())?;
+            keys.iter().try_for_each(|key| self.open.remove(PENDING, key).map(drop))?;
+        }
+        self.open.trim_ranges(&[owned])?;
+        Ok(count)
     }
 
     pub(super) fn pending(&self, group: &[u8], id: Id) -> Outcome<Option<Pending>> {
@@ -187,13 +220,7 @@ impl Stream<'_> {
     }
 
     pub(super) fn pending_end(&self, group: &[u8], direction: Direction) -> Outcome<Option<Id>> {
-        let key = self
-            .walk(PENDING, &prefix(&[group]), EVERYTHING, direction)?
-            .limit(1)
-            .keys()
-            .next()
-            .transpose()?;
-        Ok(key.map(Id::ending).transpose()?)
+        self.end_in(PENDING, &prefix(&[group]), direction)
     }
 
     pub(super) fn pending_count(&self, group: &[u8], consumer: Option<&[u8]>) -> Outcome<usize> {

@@ -5,6 +5,7 @@ use tenure_resp::{Reply, Request};
 use super::groups::Group;
 use super::{Id, Stream};
 use crate::database::plain_name;
+use crate::events::Event;
 use crate::failure::{Failure, Outcome, failure};
 use crate::keyed::arguments::Arguments;
 use crate::{Scope, quote};
@@ -65,13 +66,16 @@ pub(crate) fn place<const IS_NEW: bool>(
     }
     stream.put_group(name, Group { last_id, entries_read })?;
     reply.ok();
-    stream.finish()?.store(keys)
+    stream
+        .finish()?
+        .store_telling(keys, [Event::stream(if IS_NEW { "xgroup-create" } else { "xgroup-setid" })])
 }
 
 pub(crate) fn destroy(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let mut stream = open(keys, false)?;
-    reply.count(stream.remove_group(request.argument(3))?.into());
-    stream.finish()?.store(keys)
+    let existed = stream.remove_group(request.argument(3))?;
+    reply.count(existed.into());
+    stream.finish()?.store_telling(keys, existed.then_some(Event::stream("xgroup-destroy")))
 }
 
 pub(crate) fn createconsumer(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -82,12 +86,14 @@ pub(crate) fn createconsumer(request: &Request, keys: &mut Scope<'_>, reply: &mu
         stream.note_consumer(group, name, keys.now_ms(), false)?;
     }
     reply.count(is_new.into());
-    stream.finish()?.store(keys)
+    let event = stream.consumer_event();
+    stream.finish()?.store_telling(keys, event)
 }
 
 pub(crate) fn delconsumer(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     let mut stream = open(keys, false)?;
     named_group(&stream, request)?;
+    let existed = stream.consumer(request.argument(3), request.argument(4))?.is_some();
     reply.count(stream.remove_consumer(request.argument(3), request.argument(4))?);
-    stream.finish()?.store(keys)
+    stream.finish()?.store_telling(keys, existed.then_some(Event::stream("xgroup-delconsumer")))
 }

@@ -48,6 +48,7 @@ type Entry<'a> = (Id, &'a [u8]);
 pub(crate) struct Stream<'a> {
     pub open: Open<'a>,
     pub history: History,
+    has_new_consumer: bool,
 }
 
 impl<'a> Stream<'a> {
@@ -56,7 +57,7 @@ impl<'a> Stream<'a> {
     }
 
     pub fn of(open: Open<'a>) -> Outcome<Stream<'a>> {
-        Ok(Stream { history: History::decode(open.meta())?, open })
+        Ok(Stream { history: History::decode(open.meta())?, open, has_new_consumer: false })
     }
 
     fn exists(&self) -> bool {
@@ -86,7 +87,11 @@ impl<'a> Stream<'a> {
     }
 
     fn end(&self, direction: Direction) -> Outcome<Option<Id>> {
-        let key = self.walk(MEMBERS, &[], EVERYTHING, direction)?.limit(1).keys().next().transpose()?;
+        self.end_in(MEMBERS, &[], direction)
+    }
+
+    fn end_in(&self, map: Map, prefix: &[u8], direction: Direction) -> Outcome<Option<Id>> {
+        let key = self.walk(map, prefix, EVERYTHING, direction)?.limit(1).keys().next().transpose()?;
         Ok(key.map(Id::ending).transpose()?)
     }
 

@@ -16,6 +16,10 @@ use crate::keyed::arguments::Arguments;
 use crate::waiting::would_wait;
 use crate::{Scope, quote};
 
+/// A time-out that marks a blocked consumer's later tries. One that finds nothing leaves no trace, since its client has done
+/// nothing: it must not bring back a consumer that has been deleted.
+pub(crate) const RETRY_MS: u64 = i64::MAX as u64;
+
 pub(crate) fn xlen(_: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
     reply.count(Stream::open(keys, 0)?.count() as usize);
     Ok(())
@@ -196,8 +200,11 @@ pub(crate) fn xread<const IN_GROUP: bool>(
         }
     }
     match (found, reply.protocol()) {
-        (0, _) if reading.timeout_ms.is_some() && keys.is_alone => {
-            would_wait(starts.iter().filter_map(|&(_, start)| start), reply)
+        (0, _) if reading.timeout_ms.is_some() && keys.is_alone() => {
+            would_wait(starts.iter().filter_map(|&(_, start)| start), reply);
+            if reading.timeout_ms == Some(RETRY_MS) {
+                return Ok(());
+            }
         }
         (0, _) => reply.null_array(),
         (_, Protocol::Resp2) => reply.array(found),
@@ -205,7 +212,8 @@ pub(crate) fn xread<const IN_GROUP: bool>(
     }
     keys.hold(parts.len())?;
     reply.raw(&parts);
-    let changed =
-        streams.into_values().filter(|_| IN_GROUP).map(Stream::finish).collect::<Outcome<Vec<_>>>()?;
-    changed.into_iter().try_for_each(|stream| stream.store(keys))
+    let finished =
+        streams.into_values().filter(|_| IN_GROUP).map(|it| Ok((it.consumer_event(), it.finish()?)));
+    let changed = finished.collect::<Outcome<Vec<_>>>()?;
+    changed.into_iter().try_for_each(|(event, stream)| stream.store_telling(keys, event))
 }

@@ -6,6 +6,7 @@ use tenure_resp::{Reply, Request};
 use super::id::number;
 use super::{Id, Stream};
 use crate::collection::MEMBERS;
+use crate::events::Event;
 use crate::failure::{Failure, Outcome};
 use crate::keyed::arguments::Arguments;
 use crate::{Rejection, Scope};
@@ -69,7 +70,7 @@ impl Trim {
         Err(Failure::Other(error))
     }
 
-    /// Returns how many entries it removed.
+    /// Returns how many entries it removed. The stream can then only be finished.
     fn apply(&self, stream: &mut Stream<'_>) -> Outcome<u64> {
         let mut count = match self.threshold {
             None => return Ok(0),
@@ -77,15 +78,21 @@ impl Trim {
             Some(Threshold::Id(id)) => stream.open.rank(MEMBERS, &id.bytes())?,
         };
         if self.is_approximate {
-            count = count.min(
-                Some(self.limit.unwrap_or(DEFAULT_TRIM_LIMIT)).filter(|&limit| limit > 0).unwrap_or(count),
-            );
-            if count < stream.count() {
-                count -= count % TRIMMED_TOGETHER;
-            }
+            let hundreds = |count: u64| count - count % TRIMMED_TOGETHER;
+            let due = if count < stream.count() { hundreds(count) } else { count };
+            count = match self.limit.unwrap_or(DEFAULT_TRIM_LIMIT) {
+                limit if limit == 0 || due <= limit => due,
+                // Rounding this down would let the stream grow for ever.
+                limit @ ..TRIMMED_TOGETHER => limit,
+                limit => hundreds(limit),
+            };
         }
-        Ok(if count > 0 { stream.open.remove_ranks(MEMBERS, 0..count)? } else { 0 })
+        Ok(if count > 0 { stream.open.trim_off(MEMBERS, None, 0..count)? } else { 0 })
     }
+}
+
+fn trim_event(trimmed: u64) -> Option<Event> {
+    (trimmed > 0).then_some(Event::stream("xtrim"))
 }
 
 enum NewId {
@@ -136,9 +143,9 @@ pub(crate) fn xadd(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_
     stream.append(id, request.arguments_from(arguments.position))?;
     stream.history.last_id = id;
     stream.history.entries_added = stream.history.entries_added.saturating_add(1);
-    trim.apply(&mut stream)?;
+    let trimmed = trim.apply(&mut stream)?;
     id.reply(reply);
-    stream.finish()?.store(keys)
+    stream.finish()?.store_telling(keys, [Event::stream("xadd")].into_iter().chain(trim_event(trimmed)))
 }
 
 pub(crate) fn xtrim(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -146,8 +153,9 @@ pub(crate) fn xtrim(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'
     while trim.take_option(&mut arguments)? {}
     arguments.end().and_then(|()| trim.check(true))?;
     let mut stream = Stream::open(keys, 0)?;
-    reply.count(trim.apply(&mut stream)? as usize);
-    if stream.exists() { stream.finish()?.store(keys) } else { Ok(()) }
+    let trimmed = trim.apply(&mut stream)?;
+    reply.count(trimmed as usize);
+    if stream.exists() { stream.finish()?.store_telling(keys, trim_event(trimmed)) } else { Ok(()) }
 }
 
 pub(crate) fn xdel(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -164,8 +172,9 @@ pub(crate) fn xdel(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_
             stream.history.max_deleted_id = stream.history.max_deleted_id.max(id);
         }
     }
-    reply.count((before - stream.count()) as usize);
-    stream.finish()?.store(keys)
+    let deleted = before - stream.count();
+    reply.count(deleted as usize);
+    stream.finish()?.store_telling(keys, (deleted > 0).then_some(Event::stream("xdel")))
 }
 
 pub(crate) fn xsetid(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_>) -> Outcome {
@@ -206,5 +215,5 @@ pub(crate) fn xsetid(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<
         history.max_deleted_id = max_deleted;
     }
     reply.ok();
-    stream.finish()?.store(keys)
+    stream.finish()?.store_telling(keys, [Event::stream("xsetid")])
 }

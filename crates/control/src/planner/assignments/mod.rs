@@ -56,8 +56,8 @@ pub struct Assignments {
     far: BTreeMap<CellId, Bars>,
     /// The last worker to lose a partition that way, and when.
     taken_over: Option<(CellId, Instant)>,
-    /// When the balancer will have its way, if it wants to relieve a worker.
-    revise_at: Option<Instant>,
+    /// The workers that the balancer wants to relieve, and when it will have its way.
+    relief_at: BTreeMap<CellId, Instant>,
 }
 
 impl Assignments {
@@ -81,7 +81,7 @@ impl Assignments {
             far: BTreeMap::new(),
             prices: Prices::default(),
             taken_over: None,
-            revise_at: None,
+            relief_at: BTreeMap::new(),
         }
     }
 
@@ -206,7 +206,7 @@ impl Assignments {
         then: Instant,
         now: Instant,
     ) -> bool {
-        self.revise_at.is_some_and(|at| then < at && at <= now)
+        self.relief_at.values().any(|&at| then < at && at <= now)
             || reports.any(|(cell, report)| self.traffic.is_new_shift(cell, report))
     }
 
@@ -229,9 +229,10 @@ impl Assignments {
         }
         let unmet =
             self.lines.iter().filter_map(|line| line.goal.filter(|_| line.goal != line.placement.owner));
-        unmet.filter(|&goal| fleet.bin(goal).is_none()).for_each(|goal| self.need.owe(goal));
-        // A levelling may give a worker nothing, by loads that have since gone.
-        let goals = BTreeSet::from_iter(self.lines.iter().filter_map(|line| line.goal));
+        unmet.filter(|&goal| fleet.bin(goal).is_none()).for_each(|goal| self.need.leave_out(goal));
+        // A levelling may give a worker nothing, by loads that have since gone. An excluded worker's partitions have no goal.
+        let goals =
+            BTreeSet::from_iter(self.lines.iter().filter_map(|line| line.goal.or(line.placement.owner)));
         if goals.len() < self.lines.len() {
             let relays = |cell| base_loads.get(cell).is_some_and(|&load| load > IDLE_LOAD);
             let is_unused = |&cell: &_| !goals.contains(cell) && !relays(cell);
@@ -243,48 +244,16 @@ impl Assignments {
 
         // One that is left out neither takes its share nor gives up its surplus.
         let left_out = fleet.members().filter(|&cell| levelling.is_some() && fleet.bin(cell).is_none());
-        left_out.for_each(|cell| self.need.owe(cell));
+        left_out.for_each(|cell| self.need.leave_out(cell));
 
-        let idle = IDLE_LOAD * receivers.len() as f64 / self.lines.len() as f64;
-        let mean = self.lines.iter().map(|line| f64::from(line.load)).sum::<f64>() / receivers.len() as f64;
         let before = Vec::from_iter(self.lines.iter().map(|line| spot(line, fleet)));
-        // An uneven cost harms nobody while all have room, and a levelling should not depend on it then.
-        let is_tight = self.traffic.short().next().is_some();
-        let is_pressed = self.traffic.pressed().next().is_some();
-        let price = |line: &Line| {
-            line.placement.owner.filter(|_| is_tight).map_or(1.0, |it| self.prices.of(it, is_pressed))
+        let (after, relieved) = match levelling {
+            Some(_) => (self.balancer(fleet, base_loads).finish().0, None),
+            None => self.relieve(fleet, base_loads, &before, now),
         };
-        let mut balancer = Balancer::new(
-            before.clone(),
-            self.lines.iter().map(|line| f64::from(line.load) * price(line) + idle).collect(),
-            receivers.iter().map(|cell| base_loads.get(cell).copied().unwrap_or(0.0)).collect(),
-        )
-        .with_noise(DEVIATIONS * (2.0 * mean).sqrt())
-        .with_bars(receivers.iter().map(|cell| self.bars.get(cell).copied().unwrap_or_default()).collect())
-        .with_far(receivers.iter().map(|cell| self.far.get(cell).copied().unwrap_or_default()).collect())
-        .with_pressed(self.traffic.pressed().filter_map(|cell| fleet.bin(cell)).collect())
-        .with_saturated(saturated);
-        let short = BTreeSet::from_iter(self.traffic.short().filter_map(|cell| fleet.bin(cell)));
-        if levelling.is_none() {
-            balancer = balancer.only_relieving(short.clone());
-        }
-        while balancer.step() {}
-        let patience = if balancer.is_urgent() { CONFIRMED } else { PERSISTENT };
-        let after = balancer.into_spots();
-
-        let changed = || before.iter().zip(&after).filter(|(before, after)| before != after).map(|it| *it.0);
-        let is_housing = changed().any(|spot| matches!(spot, Spot::Orphaned | Spot::Draining));
-        let shifted_at = |bin: usize| self.traffic.shifted_at(receivers[bin], now);
-        let relieved = changed()
-            .filter_map(Spot::bin)
-            .filter(|bin| short.contains(bin))
-            .max_by_key(|&bin| shifted_at(bin));
-        let due = relieved.and_then(shifted_at).map_or(now + patience, |at| at + AFTER_A_SHIFT);
-        let revise_at = self.revise_at.map_or(due, |then| then.min(due));
-        self.revise_at = relieved.map(|_| revise_at);
-        let reason = levelling
-            .or(is_housing.then_some(Reason::Leave))
-            .or(relieved.filter(|_| now >= revise_at).map(|bin| Reason::Shortage(receivers[bin])));
+        self.relief_at.retain(|_, _| levelling.is_none());
+        let is_housing = before.iter().any(|spot| matches!(spot, Spot::Orphaned | Spot::Draining));
+        let reason = levelling.or(is_housing.then_some(Reason::Leave)).or(relieved.map(Reason::Shortage));
         match after == before {
             true => self.need.note_level(),
             false => self.untold = reason.or(self.untold),
@@ -292,6 +261,55 @@ impl Assignments {
         for (line, spot) in self.lines.iter_mut().zip(if reason.is_some() { after } else { before }) {
             line.goal = spot.bin().map(|bin| receivers[bin]);
         }
+    }
+
+    /// A pass in which only workers whose own shortage has lasted give anything away. Also returns one that does. Spells of
+    /// slowness that strike all in turn always leave some worker short, and must move nothing.
+    fn relieve(
+        &mut self,
+        fleet: &Fleet,
+        base_loads: &BTreeMap<CellId, f64>,
+        before: &[Spot],
+        now: Instant,
+    ) -> (Vec<Spot>, Option<CellId>) {
+        let short = BTreeSet::from_iter(self.traffic.short().filter_map(|cell| fleet.bin(cell)));
+        let (wanted, is_urgent) = self.balancer(fleet, base_loads).only_relieving(short.clone()).finish();
+        let changed = before.iter().zip(&wanted).filter(|(before, wanted)| before != wanted);
+        let givers = changed.filter_map(|(before, _)| before.bin()).filter(|bin| short.contains(bin));
+        let relief_at = |cell| {
+            let lasted_at = now + if is_urgent { CONFIRMED } else { PERSISTENT };
+            let due = self.traffic.shifted_at(cell, now).map_or(lasted_at, |at| at + AFTER_A_SHIFT);
+            (cell, self.relief_at.get(&cell).map_or(due, |&then| then.min(due)))
+        };
+        self.relief_at = givers.map(|bin| relief_at(fleet.receivers()[bin])).collect();
+        let mut due = self.relief_at.iter().filter(|&(_, &at)| at <= now).map(|(&cell, _)| cell);
+        if due.clone().count() == self.relief_at.len() {
+            return (wanted, due.next());
+        }
+        let givers = due.clone().filter_map(|cell| fleet.bin(cell)).collect();
+        (self.balancer(fleet, base_loads).only_relieving(givers).finish().0, due.next())
+    }
+
+    fn balancer(&self, fleet: &Fleet, base_loads: &BTreeMap<CellId, f64>) -> Balancer {
+        let receivers = fleet.receivers();
+        let idle = IDLE_LOAD * receivers.len() as f64 / self.lines.len() as f64;
+        let mean = self.lines.iter().map(|line| f64::from(line.load)).sum::<f64>() / receivers.len() as f64;
+        // An uneven cost harms nobody while all have room, and a levelling should not depend on it then.
+        let is_tight = self.traffic.short().next().is_some();
+        let is_pressed = self.traffic.pressed().next().is_some();
+        let price = |line: &Line| {
+            line.placement.owner.filter(|_| is_tight).map_or(1.0, |it| self.prices.of(it, is_pressed))
+        };
+        Balancer::new(
+            self.lines.iter().map(|line| spot(line, fleet)).collect(),
+            self.lines.iter().map(|line| f64::from(line.load) * price(line) + idle).collect(),
+            receivers.iter().map(|cell| base_loads.get(cell).copied().unwrap_or(0.0)).collect(),
+        )
+        .with_noise(DEVIATIONS * (2.0 * mean).sqrt())
+        .with_bars(receivers.iter().map(|cell| self.bars.get(cell).copied().unwrap_or_default()).collect())
+        .with_far(receivers.iter().map(|cell| self.far.get(cell).copied().unwrap_or_default()).collect())
+        .with_pressed(self.traffic.pressed().filter_map(|cell| fleet.bin(cell)).collect())
+        .with_saturated(self.traffic.saturated().filter_map(|cell| fleet.bin(cell)).collect())
     }
 
     /// Withdraws the moves that can no longer happen. M2: a slow one is left to its receiver, which says if it has given up.

@@ -375,3 +375,31 @@ fn a_worker_that_a_shift_has_left_pressed_waits_for_no_budget() {
     }
     assert!(rig.plan(&states).len() >= 6);
 }
+
+/// Each in turn makes up for a stall.
+fn catch_up_in_turn(rig: &mut Rig, tick: u32, limit: fn(CellId) -> Limit) {
+    report(rig, 4, |cell| if tick / 4 % 4 == cell { 5600.0 } else { 3500.0 }, limit);
+}
+
+#[test]
+fn brief_shortages_of_different_workers_do_not_add_up() {
+    let (mut rig, states) = (Rig::new(4), [Active; 4]);
+    rig.settle(&states);
+    for tick in 0..100 {
+        catch_up_in_turn(&mut rig, tick, |_| Limit::Near);
+        assert_eq!(rig.plan(&states), []);
+    }
+}
+
+#[test]
+fn workers_that_are_late_in_turn_do_not_keep_a_levelling_going() {
+    let (mut rig, states) = (Rig::new(4), [Active; 4]);
+    for tick in 0..400 {
+        rig.rooms = (0..4).map(|cell| (cell, if tick / 7 % 4 == cell { 0 } else { 32 })).collect();
+        catch_up_in_turn(&mut rig, tick, |_| Limit::None);
+        for (partition, _, target) in rig.plan(&states) {
+            assert!(tick < 200, "it still moves after {tick} tenths of a second");
+            rig.assignments.note_owner(partition, Some(target), rig.now);
+        }
+    }
+}

@@ -147,9 +147,11 @@ impl Balancer {
         Balancer { givers: Some(givers), tidying_steps_left: 0, ..self }
     }
 
-    /// Whether this pass has relieved a bin that is saturated, or likely to be.
-    pub fn is_urgent(&self) -> bool {
-        self.is_urgent
+    /// Also returns whether this pass has relieved a bin that is saturated, or likely to be.
+    pub fn finish(mut self) -> (Vec<Spot>, bool) {
+        while self.step() {}
+        let is_urgent = self.is_urgent;
+        (self.into_spots(), is_urgent)
     }
 
     /// Places one chunk. False once the pass is over.

@@ -23,7 +23,9 @@ const STORM: usize = 256;
 const OVERLOADED: u64 = 128 << 10;
 /// About five seconds. A backlog that ends sooner may be a pipeline, whose client has a time-out for all of it.
 const ENDLESS: u64 = 16 * OVERLOADED;
-/// One that lasts shows overload if a request has waited this long, behind this many of its own connection. Clients that keep
+/// But a pipeline comes all at once. A backlog that has grown in this many steps has a sender that does not wait.
+const GROWING_LAPS: u8 = 4;
+/// One that lasts or grows shows overload if a request has waited this long, behind this many of its own connection. Clients that keep
 /// a window full seldom have so many under way.
 const OVERLOADS: [(u64, u64); 3] = [(OVERLOADED, 128), (OVERLOADED / 2, 640), (2 * LATE, 2 << 10)];
 /// The limits for a connection that has shown that, while some deferred connection has a long backlog.
@@ -63,11 +65,35 @@ pub struct Standing {
     last_lap: Cell<u64>,
     /// It has had requests left ever since.
     backlog_began: Cell<u64>,
+    growth: Cell<Growth>,
     has_shown_overload: Cell<bool>,
     /// Its place among the deferred.
     rank: Cell<Option<Rank>>,
     /// Since it was given that, or else in this lap.
     spent: Cell<u64>,
+}
+
+/// Of a connection's laps, in bytes, since they last halved.
+#[derive(Clone, Copy, Default)]
+struct Growth {
+    last_end: u64,
+    longest: u32,
+    /// How many were an eighth longer than any before.
+    steps: u8,
+    /// The latest was, and so were enough others.
+    goes_on: bool,
+}
+
+impl Growth {
+    #[inline]
+    fn with_lap(self, end: u64) -> Growth {
+        let (longest, steps) = match end.saturating_sub(self.last_end) as u32 {
+            lap if lap - lap / 9 > self.longest => (lap, self.steps.saturating_add(1)),
+            lap if lap < self.longest / 2 => (lap, 0),
+            _ => (self.longest, self.steps),
+        };
+        Growth { last_end: end, longest, steps, goes_on: longest > self.longest && steps >= GROWING_LAPS }
+    }
 }
 
 pub struct Rotation<T> {
@@ -191,11 +217,13 @@ impl<T: Visited> Rotation<T> {
             return false;
         }
         let is_past = |&(wait, length): &_| lateness > wait && standing.spent.get() >= length;
-        let shows_overload = effort > standing.backlog_began.get() + ENDLESS && OVERLOADS.iter().any(is_past);
+        let growth = standing.growth.get();
+        let is_endless = effort > standing.backlog_began.get() + ENDLESS || growth.steps >= GROWING_LAPS;
+        let shows_overload = is_endless && OVERLOADS.iter().any(is_past);
         standing.has_shown_overload.update(|has| has || shows_overload);
         let is_watched = standing.has_shown_overload.get() && effort < self.overloaded_until.get();
         let is_too_late = (shows_overload || is_watched && UNDER_OVERLOAD.iter().any(is_past))
-            && lateness > standing.last_lap.get() / 8 * 7
+            && (growth.goes_on || lateness > standing.last_lap.get() / 8 * 7)
             && effort >= self.next_deferral.get()
             && 4 * PARTS * standing.spent.get() >= self.usual_visit.get();
         if is_too_late {
@@ -260,6 +288,7 @@ impl<T: Visited> Rotation<T> {
             standing.lap_began.set(None);
             standing.lap_ends.set(None);
             standing.last_lap.set(0);
+            standing.growth.update(|growth| growth.with_lap(connection.taken_bytes()));
             standing.spent.set(0);
             standing.rank.set(None);
         } else if self.lateness(standing) > SHORT_ROUND {
@@ -270,7 +299,11 @@ impl<T: Visited> Rotation<T> {
     fn note_backlog(&self, connection: &T) {
         let (standing, effort) = (connection.standing(), self.effort.get());
         let (lateness, is_deferred) = (self.lateness(standing), standing.rank.get().is_some());
-        let ends = standing.lap_ends.get().unwrap_or_else(|| connection.arrived_bytes());
+        let ends = standing.lap_ends.get().unwrap_or_else(|| {
+            let ends = connection.arrived_bytes();
+            standing.growth.update(|growth| growth.with_lap(ends));
+            ends
+        });
         let bytes_left = ends.saturating_sub(connection.taken_bytes());
         standing.lap_ends.set((bytes_left > 0).then_some(ends));
         if is_deferred && bytes_left > LONG_BACKLOG_BYTES {

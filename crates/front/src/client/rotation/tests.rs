@@ -166,9 +166,7 @@ fn under_overload_most_of_the_capacity_is_prompt_and_all_recover_afterwards() {
     }
 }
 
-/// A known gap since B191's fix (journal/changed-tests.md).
 #[test]
-#[should_panic(expected = "times the capacity")]
 fn most_is_prompt_after_ten_seconds_though_clients_drop_nothing() {
     for (clients, overload, least) in CASES {
         let mut worker = Worker::new(&[(clients, Habit::Sends(overload / clients as f64))]);

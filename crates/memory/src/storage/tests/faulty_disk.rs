@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Area, Disk, Extent, Pages, pieces};
+use crate::{Area, Disk, Extent, Mark, Pages, pieces};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -26,6 +26,7 @@ struct Unsynced {
 pub struct FaultyDisk {
     /// What reads see, by area.
     pub visible: RefCell<[Vec<u8>; 2]>,
+    pub mark: Cell<Mark>,
     /// Oldest first.
     unsynced: RefCell<Vec<Unsynced>>,
     writes: Cell<u64>,
@@ -49,6 +50,7 @@ impl FaultyDisk {
     pub fn holding(areas: [Vec<u8>; 2], seed: u64) -> FaultyDisk {
         FaultyDisk {
             visible: RefCell::new(areas),
+            mark: Cell::default(),
             unsynced: RefCell::default(),
             writes: Cell::new(0),
             calls: RefCell::default(),
@@ -167,6 +169,14 @@ impl Disk for FaultyDisk {
         self.operate().await?;
         self.unsynced.borrow_mut().retain(|it| !covered.contains(&it.write));
         Ok(())
+    }
+
+    async fn commit(&self, extents: &[Extent], buffer: &Arc<Pages>, mark: Mark) -> io::Result<()> {
+        self.write(Area::Journal, extents, buffer).await.map(|()| self.mark.set(mark))
+    }
+
+    fn mark(&self) -> io::Result<Mark> {
+        Ok(self.mark.get())
     }
 
     async fn lengthen_image(&self, bytes: u64) -> io::Result<()> {

@@ -1,10 +1,12 @@
 //! Drills of S11, in which one machine's clocks are wrong. A real compute node serves a scripted client.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::select;
 use tenure_host::sleep;
-use tenure_resp::Value;
+use tenure_resp::{Value, key_slot};
 
 use crate::scenario::cluster::Cluster;
 use crate::workload::{Client, Habits};
@@ -125,7 +127,17 @@ pub async fn set_deadlines_after_a_pause(cluster: &Rc<Cluster>) -> Result<(), St
     script.expect_keys_to_last_their_lifetime().await?;
     script.set("{a}1").await?;
     pause().await;
-    script.expect_keys(0, "after a pause that outlasted their deadline").await
+    script.expect_keys(0, "after a pause that outlasted their deadline").await?;
+    // S111. Its wall clock stays behind, and the others' readings are of any age.
+    for _ in 0..8 {
+        let deadline_ms = cluster.world.wall_ms() + cluster.world.dice.between(500..=1500);
+        script.call(&format!("SET {{a}}1 value PXAT {deadline_ms}")).await?;
+        while cluster.world.wall_ms() < deadline_ms {
+            sleep(Duration::from_millis(1)).await;
+        }
+        script.expect_keys(0, "just after their deadline").await?;
+    }
+    Ok(())
 }
 
 /// A field is seen to have expired. Then its owner dies, and every clock goes back to before its deadline.
@@ -149,4 +161,71 @@ pub async fn keep_fields_expired(cluster: &Rc<Cluster>) -> Result<(), String> {
         (again, Value::Null) if again == seen => Ok(()),
         found => Err(format!("a field that had expired came back: {found:?}")),
     }
+}
+
+/// S48, S49: a hash goes with its last field, whatever its key's deadline. One that lives on gives back the room of those
+/// that have expired, though nobody reads it and its owner dies, and its feed is silent about that.
+pub async fn end_unread_fields(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let (mut script, dice) = (Script::start(cluster).await?, &cluster.world.dice);
+    for question in ["EXISTS h", "TYPE h", "KEYS *", "DEL h", "SETNX h 1", "INCR h", "HSET h new 1"] {
+        let mut answers = Vec::new();
+        for ending in ["HDEL h old", "HPEXPIRE h 1 FIELDS 1 old"] {
+            for command in ["HSET h old 1", "EXPIRE h 1000", ending] {
+                script.call(command).await?;
+            }
+            script.call("SET timer 1 PX 1").await?;
+            while script.call("EXISTS timer").await? != Value::Integer(0) {}
+            answers.push([script.call(question).await?, script.call("TTL h").await?]);
+            script.call("DEL h").await?;
+        }
+        if answers[0] != answers[1] {
+            return Err(format!("{question} tells a deleted hash from an expired one: {answers:?}"));
+        }
+    }
+
+    script.call("HSET {a}1 lasting value").await?;
+    for number in 0..dice.pick(&[1, 30]) {
+        let fields = String::from_iter((0..20).map(|field| format!(" {number}:{field} v")));
+        script.call(&format!("HSETEX {{a}}1 EX {} FIELDS 20{fields}", LIFETIME.as_secs())).await?;
+    }
+    let slot = key_slot(b"a");
+    let feed = script.call(&format!("TENURE.FEED {slot} 0 0")).await?;
+    let Some([Value::Integer(id), Value::Integer(end), ..]) = feed.as_array() else {
+        return Err(format!("no feed began: {feed:?}"));
+    };
+    if dice.one_in(2) {
+        cluster.compute_nodes()[0].process.kill(&cluster.world, Death::Kill);
+        cluster.start_compute_node(None);
+    }
+    // A segment with few deadlines is left for up to five times as long as the first.
+    sleep(6 * LIFETIME).await;
+    let dump = script.call("TENURE.DUMP {a}1").await?;
+    if !matches!(dump.as_array(), Some([_, _, Value::Bulk(stored)]) if stored.len() < 64) {
+        return Err("expired fields have kept their room".into());
+    }
+    match script.call(&format!("TENURE.FEED {slot} {id} {end}")).await? {
+        later if later == feed => Ok(()),
+        later => Err(format!("a feed told of a change that no command made: {later:?}")),
+    }
+}
+
+/// S51: the compute node's wall clock keeps being set back to one reading, and is outvoted.
+pub async fn repeat_a_reading(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let (mut script, world) = (Script::start(cluster).await?, &cluster.world);
+    let (process, began_ms) = (cluster.compute_nodes()[0].process.clone(), world.wall_ms());
+    let set_back = async {
+        loop {
+            process.clock.wall_skew_ms.set(began_ms as i64 - world.wall_ms() as i64);
+            sleep(Duration::from_micros(100)).await;
+        }
+    };
+    let expire = async {
+        for _ in 0..5 {
+            script.call("SET {a}1 value PX 100").await?;
+            sleep(Duration::from_millis(400)).await;
+            script.expect_keys(0, "long after a deadline").await?;
+        }
+        Ok(())
+    };
+    select(pin!(set_back), pin!(expire)).await.factor_first().0
 }

@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(8);
 pub struct Script {
     cluster: Rc<Cluster>,
     pub owner: Rc<Process>,
-    front: Rc<Process>,
+    pub front: Rc<Process>,
 }
 
 impl Script {

@@ -69,8 +69,41 @@ pub async fn keep_order(cluster: &Rc<Cluster>, starves: bool) -> Result<(), Stri
     Ok(())
 }
 
-/// S24: anybody who has a client's login can pass for a gateway.
-async fn tell_of_its_death(script: &Script) -> Result<(), String> {
+/// S25: the reads are a script's, or have long replies.
+pub async fn lose_uncarried_reads(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let (script, world) = (Script::start(cluster).await?, &cluster.world);
+    let (gateway, mut client) = (cluster.start_gateway(cluster.new_machine()), script.client(PATIENCE));
+    let padding = format!("SET {{key}}pad {}", "x".repeat(100));
+    while !matches!(send(&mut client, &gateway, &[&padding]).await[..], [Value::Status(_)]) {
+        sleep(TIME_OUT).await;
+    }
+    let long_read = format!("MGET key{}", " {key}pad".repeat(400));
+    for round in 0..ROUNDS {
+        world.network.stall_connections(world, script.owner.machine, gateway.machine, TIME_OUT);
+        let lose_answers = async {
+            sleep(world.dice.millis(0..=100)).await;
+            if round + 1 < ROUNDS {
+                world.network.reset_connections(world, script.owner.machine, 1, Duration::ZERO);
+            } else {
+                script.owner.kill(world, Death::Kill);
+            }
+        };
+        let read = world.dice.pick(&[&long_read, "EVAL_RO return{redis.call('get',KEYS[1])} 1 key"]);
+        let commands = [read, "INCR key", "INCR key"].repeat(2);
+        let (replies, ()) = join(send(&mut client, &gateway, &commands), lose_answers).await;
+        let count =
+            |reply: &Value| reply.as_integer().or_else(|| reply.as_array()?[0].as_text()?.parse().ok());
+        let counts = Vec::from_iter(replies.iter().map(count));
+        if counts != [0, 1, 2, 2, 3, 4].map(|count| Some(4 * round + count)) {
+            return Err(format!("from {}, reads and increments got {counts:?}", 4 * round));
+        }
+        sleep(TIME_OUT).await;
+    }
+    Ok(())
+}
+
+/// Where the owner is dialled, and who it is.
+pub async fn find_owner(script: &Script) -> Result<(String, Callee), String> {
     let address = format!("{}{}", script.owner.machine.ip(), Client::PORT);
     let info = script.client(PATIENCE).exchange(&address, vec![vec!["INFO".into()]]).await;
     let field = |name| {
@@ -78,8 +111,14 @@ async fn tell_of_its_death(script: &Script) -> Result<(), String> {
         u128::from_str_radix(text.get(..32)?, 16).ok()
     };
     let (pool, node) = field("pool_id:").zip(field("run_id:").map(NodeId)).ok_or("INFO names no node")?;
+    Ok((address, Callee { pool, node }))
+}
+
+/// S24: anybody who has a client's login can pass for a gateway.
+async fn tell_of_its_death(script: &Script) -> Result<(), String> {
+    let (address, callee) = find_owner(script).await?;
     let (login, mut bytes) = (Login { user: "default".into(), passwords: Secrets::none() }, BytesMut::new());
-    let stream = dial(&address, &login, Callee { pool, node }, Purpose::Orders).await;
+    let stream = dial(&address, &login, callee, Purpose::Orders).await;
     let stream = stream.map_err(|error| error.to_string())?;
     wire::put_notice(&mut bytes, &Notice::Replaced { plan_version: u64::MAX });
     stream.write_all(&bytes).await.map_err(|error| error.to_string())?;
@@ -91,7 +130,7 @@ fn address_of(gateway: &Process) -> String {
     format!("{}{}", gateway.machine.ip(), Client::GATEWAY_PORT)
 }
 
-async fn send(client: &mut Client, gateway: &Process, commands: &[&str]) -> Vec<Value> {
+pub async fn send(client: &mut Client, gateway: &Process, commands: &[&str]) -> Vec<Value> {
     let requests = commands.iter().map(|command| command.split(' ').map(Vec::from).collect());
     client.exchange(&address_of(gateway), requests.collect()).await
 }

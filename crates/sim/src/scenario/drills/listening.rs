@@ -1,11 +1,11 @@
-//! Drills of S34 to S36, S39 and S46. Clients wait and listen at one node, while the pool's only partition goes from owner to owner.
+//! Drills of S34 to S36, S39, S46, S63 and S93. Clients wait and listen at one node, while the pool's only partition goes from owner to owner.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{join, try_join, try_join_all, try_join3};
-use tenure_host::sleep;
+use futures_util::future::{join, join_all, try_join, try_join_all, try_join3};
+use tenure_host::{now, sleep, timeout};
 use tenure_resp::Value;
 
 use crate::scenario::cluster::{Cluster, ComputeNode};
@@ -104,6 +104,13 @@ pub async fn pop_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> {
         let reply = stage.say(&mut stage.client(), "BLPOP jobs 0").await;
         reply.as_ref().and_then(number_in).ok_or(format!("a waiter got {reply:?}"))
     };
+    // A waiter that gets an error writes nothing, so only its leaving can wake the next.
+    let say_after = async |ms, command| {
+        sleep(Duration::from_millis(ms)).await;
+        stage.say(&mut stage.client(), command).await.ok_or(format!("{command} got no reply"))
+    };
+    let commands = ["SET {jobs}text 1", "BLMOVE jobs {jobs}text LEFT LEFT 5", "BLPOP jobs 0", "RPUSH jobs 0"];
+    try_join_all((0..).step_by(100).zip(commands).map(|(ms, command)| say_after(ms, command))).await?;
     let rounds = async {
         for first in (0..).step_by(3).take_while(|_| !is_over.get()) {
             let push = async {
@@ -132,7 +139,8 @@ pub async fn pop_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> {
     try_join(rounds, faults).await.map(drop)
 }
 
-/// A connection must get consecutive messages up to the last, unless it is closed. A planned move must not close it.
+/// A connection must get consecutive messages up to the last, unless it is closed. A planned move must neither close it, nor
+/// leave it out of a count.
 pub async fn listen_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> {
     let (stage, dice) = (Stage::start(cluster).await, &cluster.world.dice);
     let (is_planned, is_over, published) = (dice.one_in(2), Cell::new(false), Cell::new(0));
@@ -163,7 +171,8 @@ pub async fn listen_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> 
         let mut client = stage.client();
         while !is_over.get() {
             let reply = stage.say(&mut client, &format!("PUBLISH news {}", published.get())).await;
-            reply.as_ref().and_then(Value::as_integer).ok_or(format!("a publisher got {reply:?}"))?;
+            let count = reply.as_ref().and_then(Value::as_integer).filter(|&count| count == 1 || !is_planned);
+            count.ok_or(format!("a publisher got {reply:?}"))?;
             published.update(|count| count + 1);
             sleep(dice.millis(0..=if is_planned { 0 } else { 4 })).await;
         }
@@ -203,6 +212,38 @@ pub async fn call_after_a_pause(cluster: &Rc<Cluster>) -> Result<(), String> {
     Ok(())
 }
 
+/// A client gives up on loading a library, at any step of that, and removes all libraries by another way. None may come back.
+pub async fn abandon_a_load(cluster: &Rc<Cluster>) -> Result<(), String> {
+    const LOAD: &str = "FUNCTION LOAD REPLACE #!lua\tname=it\nredis.register_function('f',function()end)--";
+    let (stage, world) = (Stage::start(cluster).await, &cluster.world);
+    let ((gateway, address), direct) = (stage.start_gateway().await, address_of(&stage.owner));
+    let mut steady = stage.client();
+    for round in 0..24 {
+        let began = now();
+        say_at(&address, &mut stage.client(), LOAD).await;
+        let (usual, patience) = (began.elapsed(), Duration::from_millis(world.dice.pick(&[60, 200])));
+        if world.dice.one_in(2) {
+            say_at(&direct, &mut steady, "FUNCTION FLUSH").await;
+        }
+        let stall = async {
+            // Most of that time is the last step.
+            sleep(usual.mul_f64(0.85_f64.powi(round))).await;
+            let owner = stage.owner.process.machine;
+            world.network.stall_connections(world, gateway.machine, owner, 2 * patience);
+        };
+        let load = async { say_at(&address, &mut stage.client(), &format!("{LOAD}late")).await };
+        join(timeout(patience, load), stall).await;
+        sleep(patience / 4).await;
+        let flushed = say_at(&direct, &mut steady, "FUNCTION FLUSH").await;
+        sleep(Duration::from_secs(1)).await;
+        match say_at(&direct, &mut steady, "FUNCTION LIST").await {
+            Some(Value::Array(all)) if all.is_empty() => {}
+            left => return Err(format!("after a flush that got {flushed:?}, the libraries were {left:?}")),
+        }
+    }
+    Ok(())
+}
+
 /// Events are turned on behind a subscriber. It must get them, or be disconnected if its front was paused.
 pub async fn listen_for_new_events(cluster: &Rc<Cluster>) -> Result<(), String> {
     let (stage, world) = (Stage::start(cluster).await, &cluster.world);
@@ -224,5 +265,49 @@ pub async fn listen_for_new_events(cluster: &Rc<Cluster>) -> Result<(), String> 
         None if is_paused => Ok(()),
         Some(heard) if number_in(&heard) == Some(7) => Ok(()),
         heard => Err(format!("in place of an event, a subscriber got {heard:?}")),
+    }
+}
+
+/// S89 and S90: one key is written while its deadline passes. Then one that nobody reads expires between two others.
+pub async fn listen_for_expiries(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let stage = &Stage::start(cluster).await;
+    let (mut subscriber, mut writer) = (stage.client(), stage.client());
+    stage.say(&mut writer, "CONFIG SET notify-keyspace-events K$x").await;
+    stage.say(&mut subscriber, "SUBSCRIBE __keyspace@0__:key").await;
+    stage.say(&mut writer, "SET key 0 PX 300").await;
+    let write_until_gone = async |_| {
+        let mut writer = stage.client();
+        while stage.say(&mut writer, "SET key 1 XX KEEPTTL").await != Some(Value::Null) {
+            sleep(cluster.world.dice.millis(0..=1)).await;
+        }
+    };
+    join_all((0..16).map(write_until_gone)).await;
+    expect_expired_last(stage, subscriber).await?;
+
+    let mut subscriber = stage.client();
+    stage.say(&mut subscriber, "SUBSCRIBE __keyspace@0__:key").await;
+    for command in ["SET lock 1 EX 2", "SET key 1 EX 8", "SET session 1 EX 3600"] {
+        stage.say(&mut writer, command).await;
+    }
+    // Only a full segment's read is put off.
+    for number in 0..40 {
+        stage.say(&mut writer, &format!("SET filler{number} {}", "x".repeat(500))).await;
+    }
+    sleep(Duration::from_secs(9)).await;
+    expect_expired_last(stage, subscriber).await
+}
+
+async fn expect_expired_last(stage: &Stage, mut subscriber: Client) -> Result<(), String> {
+    sleep(Duration::from_secs(2)).await;
+    let mut last = None;
+    while let Some([_, _, event]) =
+        stage.say(&mut subscriber, "PING").await.as_ref().and_then(Value::as_array)
+    {
+        last = event.as_text().map(String::from);
+    }
+    if last.as_deref() == Some("expired") {
+        Ok(())
+    } else {
+        Err(format!("a key that is gone last had the event {last:?}"))
     }
 }

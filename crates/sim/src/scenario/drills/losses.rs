@@ -119,6 +119,8 @@ pub async fn contest_the_mending(heir: Actor) -> Outcome {
     heir.put_each(&partition, CONTESTED_KEYS, &BULKY_VALUE).await?;
     heir.cues.give("written");
     heir.cues.wait("slow").await;
+    // The read may be a survey's, which is sent before the seizure has landed.
+    sleep(LATE / 10).await;
     let is_taken = heir.site.take_over(0, u32::MAX).await.is_ok();
     // The delay may have struck a read that the salvage did not need.
     if is_taken && timeout(LATE / 5, heir.cues.wait("mended once")).await.is_none() {

@@ -1,10 +1,11 @@
-//! T4: a real collection grows until the pool is full, and shrinks again, while its owners die in mid-merge.
+//! T4, T14: a real collection grows until the pool is full, and shrinks again, while its owners die in mid-merge.
 //!
 //! Its own bytes hold a version, and each edit applies only to the version before its own. So whatever a reader or a
 //! snapshot finds must be exactly one of the versions, and no older than the last that was acknowledged.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ enum Task {
     Edit {
         version: u32,
         changes: Vec<([u8; 4], Option<Bytes>)>,
+        /// The ranks that it then removes.
+        trimmed: Range<u64>,
         moves: bool,
     },
     Read(Access),
@@ -85,7 +88,7 @@ impl Task {
         let head = keys.get(key).map(|entry| entry.value);
         let mut collection =
             head.map_or(Ok(Collection::new(&pages)), |head| Collection::open(head, &pages))?;
-        let Task::Edit { version, changes, moves } = self else { return read(&collection) };
+        let Task::Edit { version, changes, trimmed, moves } = self else { return read(&collection) };
         if version_of(&collection) + 1 != *version {
             return Ok((version_of(&collection), Contents::new()));
         }
@@ -96,6 +99,7 @@ impl Task {
                 None => collection.remove(0, member)?,
             };
         }
+        collection.trim_off(0, None, trimmed.clone())?;
         collection.set_meta(&version.to_le_bytes());
         let update = collection.finish()?;
         update.pages.into_iter().for_each(|(id, page)| keys.put_page(id, page));
@@ -205,8 +209,12 @@ impl Drill<'_> {
                     None => contents.remove(member),
                 };
             }
+            let (first, mut ranks) = (dice.between(0..=contents.len() as u64), 0..);
+            let trimmed = first
+                ..first + if phase != Phase::Growing && dice.one_in(20) { dice.between(1..=30) } else { 0 };
+            contents.retain(|_, _| ranks.next().is_some_and(|rank| !trimmed.contains(&rank)));
             self.versions.insert(version, contents);
-            edits.push(self.submit(Task::Edit { version, changes, moves: dice.one_in(10) }));
+            edits.push(self.submit(Task::Edit { version, changes, trimmed, moves: dice.one_in(10) }));
             reads.extend(dice.one_in(3).then(|| self.submit(Task::Read(Access::Read))));
             sleep(dice.millis(0..=2)).await;
         }

@@ -2,30 +2,40 @@
 //! and the seed still chooses the timing.
 
 mod actor;
+mod careless;
 mod clocks;
+mod clones;
 mod feeds;
 mod folds;
 mod forwarding;
 mod gateway;
 mod hidden;
+mod last_root;
 mod levels;
 mod listening;
 mod losses;
+mod marks;
 mod members;
 mod merges;
 mod news;
+mod orders;
 mod overlaps;
 mod owners;
 mod pages;
+mod placing;
 mod puppet;
 mod reaching;
+mod relays;
 mod repeats;
 mod reserves;
+mod rights;
 mod room;
 mod rot;
 mod runs;
+mod searching;
 mod seats;
 mod server;
+mod sharing;
 mod slow_nodes;
 mod stranding;
 mod suspensions;
@@ -59,6 +69,8 @@ pub enum Drill {
     LateConfirmation,
     /// A drill: a giver is asked for a key after its handover
     TalkativeGiver,
+    /// A drill: a giver's last root reaches only the seat that its receiver does not
+    LastRoot,
     /// A drill: an old disk forgets an heir, and meets the owner that it deposed
     ForgottenHeir,
     /// A drill: an old disk forgets a root, and an heir holds that seat and one that never had it
@@ -71,6 +83,12 @@ pub enum Drill {
     ReturnToTheOriginal,
     /// A drill: a memory node runs twice while a seat moves, and owners on either side are cut off at random
     TwinInAMove,
+    /// A drill: a pool that was made from copied directories meets its original
+    Clones,
+    /// A drill: the same, with no move recorded
+    PlainCopy,
+    /// A drill: a worker is given two copied directories beside one of the original
+    MixedCopies,
     /// A drill: an owner wakes to seats of a level that it cannot read
     NewerSeats,
     /// A drill: one memory node stays down, while the others restart in turn
@@ -107,6 +125,10 @@ pub enum Drill {
     UnattendedLosses,
     /// A drill: members that a standing order gave up return, others are added, and owners die while seats are dealt
     ReturningMembers,
+    /// A drill: under a standing order one memory node stops, and another restarts with the owner, often on a snapshot
+    RestartBesideTheAbsent,
+    /// A drill: one copy of an open run is damaged, and the other restarts with the owner
+    RestartBesideTheRotten,
     /// A drill: a memory node returns at once with an empty disk, and another restarts
     RestartBesideTheEmpty,
     /// A drill: one copy restarts, and then the other dies with the owner
@@ -173,18 +195,32 @@ pub enum Drill {
     Subscribers,
     /// A drill: a function is replaced while a node's clock stands still
     ReplacedFunction,
+    /// A drill: a client gives up on loading a library, and then removes all
+    AbandonedLoad,
     /// A drill: keyspace events are turned on while a subscriber's node is paused
     NewEvents,
+    /// A drill: keys expire beside a subscriber, one while it is written and one unread
+    Expiries,
     /// A drill: a gateway's client times out and resends, and then the answers to its reads and writes are lost
     BehindAGateway,
     /// A drill: the same, and the gateway stands still for seconds while the owner dies
     StarvedGateway,
+    /// A drill: answers are lost to reads that the writes behind them cannot carry
+    UncarriedReads,
+    /// A drill: callers stop in the middle of large orders, and a distant gateway writes a busy key
+    SlowCallers,
     /// A drill: values with pages are changed, read, moved and replaced, while owners change
     Pages,
     /// A drill: a collection fills the pool and shrinks again, while its owners die in mid-merge
     Merges,
+    /// A drill: a client with many addresses asks every node for a hot key
+    Relays,
     /// A drill: frees are cut short a thousand times
     CutFrees,
+    /// A drill: blocks are zeroed and filled again while a memory node writes them back
+    Refills,
+    /// A drill: the last batches of a journal are damaged
+    DamagedEnd,
     /// A drill: one machine's wall clock after another is hours wrong
     WrongClock,
     /// A drill: a wrong clock meets only one other
@@ -197,8 +233,18 @@ pub enum Drill {
     SlowNodes,
     /// A drill: all clocks go back after a field of a hash was seen to have expired
     ExpiredField,
+    /// A drill: fields of hashes expire while nobody reads them
+    UnreadFields,
+    /// A drill: a wall clock is set back to a reading that it has shown
+    RepeatedReading,
     /// A drill: a feed of changed keys is followed through crashes and moves, and then too late
     Feed,
+    /// A drill: a user loses a right while its requests wait
+    LostRight,
+    /// A drill: clients overlook errors, and send before they read
+    CarelessClients,
+    /// A drill: a gateway follows a node with an old plan, and then most nodes fall silent
+    GatewaysSearch,
 }
 
 impl Drill {
@@ -214,12 +260,16 @@ impl Drill {
                 Some(2)
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
-            NewerSeats | StarvedGateway => None,
+            NewerSeats | StarvedGateway | UncarriedReads | SlowCallers => None,
             UndeclaredKeys | BlockedClients | Subscribers | ReplacedFunction | NewEvents => None,
-            ScatteredShrinking | ExpiredField | Feed => None,
-            Overlaps => Some(2),
-            DisjointQuorums | ReturnToTheOriginal | TwinInAMove => Some(2),
-            FoldedCopies | ReturningMembers => Some(2),
+            Expiries | AbandonedLoad => None,
+            ScatteredShrinking | ExpiredField | Feed | LostRight | CarelessClients => None,
+            Relays | UnreadFields | RepeatedReading => None,
+            Overlaps | GatewaysSearch => Some(2),
+            DisjointQuorums | ReturnToTheOriginal | TwinInAMove | Clones | PlainCopy | MixedCopies => Some(2),
+            FoldedCopies | RestartBesideTheAbsent | RestartBesideTheRotten | ReturningMembers | LastRoot => {
+                Some(2)
+            }
             SlowNodes | LaggingCheck | StoppedInADrain | OldDiskThenLoss => Some(2),
             LargeIndex | SharedNames | Repeats | Pages | Merges => None,
             StaleDeclaration | UnpublishedDeclaration => Some(2),
@@ -236,11 +286,11 @@ impl Drill {
             Drill::TwoLosses => 3,
             Drill::StoppedInADrain | Drill::UnattendedLosses => 5,
             Drill::AbandonedDrain | Drill::ReturningMembers => 4,
-            Drill::DeafHeir => 7,
+            Drill::DeafHeir | Drill::GatewaysSearch => 7,
             Drill::TwoMajorities | Drill::OldCopyAlone => 4,
             Drill::StaleDeclaration | Drill::UnpublishedDeclaration => 4,
             Drill::LossInAMove | Drill::SplitInAMove | Drill::RivalDeclarations | Drill::UnheardDrain => 4,
-            Drill::WrongClock | Drill::StoppedClock => setup.members.max(2),
+            Drill::WrongClock | Drill::StoppedClock | Drill::RepeatedReading => setup.members.max(2),
             Drill::TwinInAMove => 4,
             Drill::FewClocks => 2,
             Drill::ShortLog
@@ -253,10 +303,11 @@ impl Drill {
         let (segments, partitions) = match self {
             Drill::DeafHeir | Drill::ReturningMembers => (SEGMENTS, 4),
             Drill::RestartBesideTheEmpty => (SEGMENTS, 2),
+            Drill::GatewaysSearch => (4 * SEGMENTS, 16),
             Drill::CutFrees => (stranding::SEGMENTS, 1),
             Drill::SweptCheckpoint | Drill::MissedByOne | Drill::StoppedInADrain => (SEGMENTS, 2),
             Drill::LargeIndex => (reserves::LARGE_INDEX_SEGMENTS, 4),
-            Drill::Feed => (4 * SEGMENTS, 1),
+            Drill::Feed | Drill::UnreadFields => (4 * SEGMENTS, 1),
             Drill::ScatteredShrinking => (reserves::SCATTERED_SEGMENTS, 1),
             Drill::ManySmallDeletes => (reserves::MANY_PARTITIONS_SEGMENTS, reserves::MANY_PARTITIONS),
             _ => (SEGMENTS, 1),
@@ -267,10 +318,23 @@ impl Drill {
         setup.pool.partitions = Some(partitions);
         setup.pool.hash_bits.take_if(|_| matches!(self, Drill::LargeIndex | Drill::OldDiskThenLoss));
         setup.pool.segment_bytes = Some(segment_bytes);
-        if self == Drill::SlowNodes {
-            slow_nodes::apply(setup);
+        match self {
+            Drill::SlowNodes => slow_nodes::apply(setup),
+            Drill::SlowCallers => sharing::apply(setup),
+            Drill::Relays => relays::apply(setup),
+            Drill::Refills => placing::apply(setup),
+            _ => {}
         }
-        if matches!(self, Drill::WrongClock | Drill::FewClocks | Drill::StoppedClock | Drill::ExpiredField) {
+        if matches!(
+            self,
+            Drill::WrongClock
+                | Drill::FewClocks
+                | Drill::StoppedClock
+                | Drill::ExpiredField
+                | Drill::RepeatedReading
+                | Drill::UnreadFields
+                | Drill::Expiries
+        ) {
             setup.wall_skew_ms = 0;
         }
     }
@@ -284,12 +348,18 @@ impl Drill {
             }
             Drill::LateConfirmation => told(seats::late_confirmation(cluster).await),
             Drill::TalkativeGiver => told(seats::talkative_giver(cluster).await),
+            Drill::LastRoot => told(last_root::closed_on_one_seat(cluster).await),
+            Drill::Refills => placing::refill_during_write_back(cluster).await,
             Drill::ForgottenRoot => told(seats::forgotten_root(cluster).await),
             Drill::ForgottenPromise => told(seats::forgotten_promise(cluster).await),
             Drill::ForgottenHeir => told(seats::forgotten_heir(cluster).await),
             Drill::DisjointQuorums => told(twins::disjoint_quorums(cluster).await),
             Drill::ReturnToTheOriginal => told(twins::return_to_the_original(cluster).await),
             Drill::TwinInAMove => told(twins::twin_in_a_move(cluster).await),
+            Drill::Clones => told(clones::meet_a_clone(cluster).await),
+            Drill::PlainCopy => told(clones::meet_a_plain_copy(cluster).await),
+            Drill::MixedCopies => told(clones::mix_copies_with_the_original(cluster).await),
+            Drill::DamagedEnd => told(marks::damage_the_journals_end(cluster).await),
             Drill::NewerSeats => told(levels::wake_to_newer_seats(cluster).await),
             Drill::RestartBesideTheDead => told(suspensions::restart_beside_the_dead(cluster).await),
             Drill::MissedByOne => told(suspensions::missed_by_one(cluster).await),
@@ -307,6 +377,8 @@ impl Drill {
             Drill::ForgetfulVoters => told(news::forgetful_voters(cluster).await),
             Drill::AbandonedDrain => told(news::abandoned_drain(cluster).await),
             Drill::ReturningMembers => told(news::returning_members(cluster).await),
+            Drill::RestartBesideTheAbsent => told(orders::restart_beside_the_absent(cluster).await),
+            Drill::RestartBesideTheRotten => told(rot::restart_beside_the_rotten(cluster).await),
             Drill::UnattendedLosses => told(news::unattended_losses(cluster).await),
             Drill::RestartBesideTheEmpty => told(suspensions::restart_beside_the_empty(cluster).await),
             Drill::RestartThenLoss => told(runs::restart_then_loss(cluster).await),
@@ -341,7 +413,10 @@ impl Drill {
             Drill::FewClocks => clocks::keep_keys_in_doubt(cluster).await,
             Drill::StoppedClock => clocks::set_deadlines_after_a_pause(cluster).await,
             Drill::Feed => feeds::follow_a_feed(cluster).await,
+            Drill::UnreadFields => clocks::end_unread_fields(cluster).await,
+            Drill::RepeatedReading => clocks::repeat_a_reading(cluster).await,
             Drill::ExpiredField => clocks::keep_fields_expired(cluster).await,
+            Drill::Relays => relays::come_to_rest(cluster).await,
             Drill::SlowNodes => cluster.avoids_slow_nodes().await,
             Drill::TwoLosses => losses::two_losses(cluster).await,
             Drill::RottenRecords => cluster.cast(&Cues::default(), rot::own_rotten_records).await,
@@ -351,11 +426,18 @@ impl Drill {
             Drill::GivenUpWrites => forwarding::give_up_and_write_again(cluster).await,
             Drill::BehindAGateway => gateway::keep_order(cluster, false).await,
             Drill::StarvedGateway => gateway::keep_order(cluster, true).await,
+            Drill::UncarriedReads => gateway::lose_uncarried_reads(cluster).await,
+            Drill::SlowCallers => sharing::serve_beside_slow_callers(cluster).await,
             Drill::LostAnswers => forwarding::count_through_lost_answers(cluster).await,
             Drill::UndeclaredKeys => reaching::transfer_between_undeclared_keys(cluster).await,
             Drill::BlockedClients => listening::pop_through_faults(cluster).await,
             Drill::Subscribers => listening::listen_through_faults(cluster).await,
+            Drill::AbandonedLoad => listening::abandon_a_load(cluster).await,
             Drill::ReplacedFunction => listening::call_after_a_pause(cluster).await,
+            Drill::CarelessClients => careless::be_careless(cluster).await,
+            Drill::GatewaysSearch => searching::find_the_owner(cluster).await,
+            Drill::LostRight => rights::lose_a_right(cluster).await,
+            Drill::Expiries => listening::listen_for_expiries(cluster).await,
             Drill::NewEvents => listening::listen_for_new_events(cluster).await,
             Drill::Merges => merges::merge_through_crashes(cluster).await,
             Drill::Pages => pages::keep_pages_with_their_heads(cluster).await,

@@ -17,7 +17,7 @@ use crate::scenario::cluster::Cluster;
 use crate::world::Death;
 
 const TICK: Duration = Duration::from_millis(100);
-const STANDING: Duration = Duration::from_secs(3);
+pub const STANDING: Duration = Duration::from_secs(3);
 /// For a silent member to be missed, given up and repaired.
 const LONG: Duration = Duration::from_secs(60);
 
@@ -37,7 +37,7 @@ async fn tend(partition: &Rc<tenure_partition::Partition>) {
 
 impl Puppet {
     /// It owns the first partition, and does all of a worker's duties.
-    async fn worker(cluster: &Rc<Cluster>) -> Outcome<Puppet> {
+    pub async fn worker(cluster: &Rc<Cluster>) -> Outcome<Puppet> {
         let worker = Puppet::owner(cluster).await?;
         drop(worker.order(async |stage| {
             tend(&stage.partition()?).await;
@@ -47,7 +47,7 @@ impl Puppet {
         Ok(worker)
     }
 
-    async fn heir_to_all(cluster: &Rc<Cluster>) -> Outcome<Puppet> {
+    pub async fn heir_to_all(cluster: &Rc<Cluster>) -> Outcome<Puppet> {
         let heir = Puppet::start(cluster).await?;
         drop(heir.order(async |stage| {
             let own = async |id| loop {
@@ -62,14 +62,14 @@ impl Puppet {
         Ok(heir)
     }
 
-    async fn planner(cluster: &Rc<Cluster>) -> Outcome<Puppet> {
+    pub async fn planner(cluster: &Rc<Cluster>) -> Outcome<Puppet> {
         let planner = Puppet::start(cluster).await?;
         drop(planner.order(async |stage| match keep_orders(&stage.actor.pool).await {}));
         Ok(planner)
     }
 }
 
-async fn eventually(what: &str, is_done: impl AsyncFn() -> bool) -> Outcome {
+pub async fn eventually(what: &str, is_done: impl AsyncFn() -> bool) -> Outcome {
     let wait = async {
         while !is_done().await {
             sleep(NOTICE).await;

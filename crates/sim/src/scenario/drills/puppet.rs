@@ -30,7 +30,7 @@ impl Stage {
         self.partition.borrow().clone().ok_or(Error::Deposed)
     }
 
-    fn hold(&self, arrived: Result<Rc<Partition>, Error>) -> Result<(), Error> {
+    pub fn hold(&self, arrived: Result<Rc<Partition>, Error>) -> Result<(), Error> {
         self.partition.replace(Some(self.actor.undamaged(arrived)?));
         Ok(())
     }
@@ -106,11 +106,15 @@ impl Puppet {
         self.order(async move |stage| Ok(stage.actor.leases.hold(MemberId(member)).await.map(drop)?)).await
     }
 
-    pub async fn receive_from(&self, giver: &Puppet) -> Result<(), Error> {
-        let received = self.order(async |stage| {
+    pub fn receive(&self) -> impl Future<Output = Result<(), Error>> + use<> {
+        self.order(async |stage| {
             let offering = stage.actor.site.prepare_offer(0, |bytes| bytes).await?;
             stage.hold(offering.receive(now() + LATE, || true).await)
-        });
+        })
+    }
+
+    pub async fn receive_from(&self, giver: &Puppet) -> Result<(), Error> {
+        let received = self.receive();
         let given = giver.order(async |stage| {
             let partition = stage.partition()?;
             let offer = partition.await_offer(now() + LATE).await?;

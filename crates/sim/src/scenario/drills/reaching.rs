@@ -1,4 +1,5 @@
 //! A drill of S33. Scripts move amounts between accounts that they do not declare, in pipelines with plain commands.
+//! Then, for S99, they delete absent keys, and one that the commands around them write.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -13,6 +14,9 @@ use crate::workload::{Client, Habits};
 const ACCOUNTS: [&str; 4] = ["{a}0", "{a}1", "{a}2", "{a}3"];
 const TRANSFER: &str =
     "redis.call('incr',ARGV[1]);redis.call('decr',ARGV[2]);return(redis.call('incr',ARGV[3]))";
+const CLEAR: &str = "return(redis.call('del',ARGV[1]..1,ARGV[1],ARGV[1]..2))";
+/// From this many keys on, a script passes over absent ones.
+const MANY_KEYS: usize = 1024;
 
 pub async fn transfer_between_undeclared_keys(cluster: &Rc<Cluster>) -> Result<(), String> {
     cluster.start_compute_node(None);
@@ -54,5 +58,22 @@ pub async fn transfer_between_undeclared_keys(cluster: &Rc<Cluster>) -> Result<(
         }
         Ok(())
     };
-    try_join_all((0..4).map(play)).await.map(drop)
+    try_join_all((0..4).map(play)).await?;
+    let clear = async |number: usize| {
+        let (mut commands, mut expected, mut length) = (Vec::new(), Vec::new(), 0_i64);
+        for _ in 0..6 {
+            if cluster.world.dice.one_in(2) {
+                commands
+                    .push(format!("EVAL {CLEAR} {MANY_KEYS} {}{{a}}{number}:log", "{a}0 ".repeat(MANY_KEYS)));
+                expected.push(Value::Integer(std::mem::take(&mut length).min(1)));
+            } else {
+                length += 1;
+                commands.push(format!("APPEND {{a}}{number}:log x"));
+                expected.push(Value::Integer(length));
+            }
+        }
+        let replies = send(&mut new_client(), &commands).await;
+        if replies == expected { Ok(()) } else { Err(format!("{commands:?} got {replies:?}")) }
+    };
+    try_join_all((0..2).map(clear)).await.map(drop)
 }

@@ -138,7 +138,7 @@ impl Sender {
             key_count: dice.pick(&[1, 1, 1, 2, 70]),
             change,
             sending,
-            reply_bytes: dice.pick(&[8, 8, 8, 120]),
+            reply_bytes: dice.pick(&[8, 8, 8, 8, 8, 8, 120, 120, 9000]),
             answer: Receipt::Forgotten,
             told: Told::default(),
         });

@@ -1,6 +1,7 @@
 //! A drill of flipped bits: records that cannot be copied must not keep the cleaner busy, or hide from the check.
 
 use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,11 @@ use tenure_partition::{Error, lacks_data};
 use tenure_pool::{Lane, MemberId, Pool};
 
 use super::actor::{Actor, BULKY_VALUE, Outcome};
+use super::puppet::Puppet;
+use super::seats::read_afresh;
 use super::{KEY, SEGMENT_BYTES};
+use crate::scenario::cluster::Cluster;
+use crate::world::Death;
 
 const HOME: MemberId = MemberId(0);
 const DOOMED_VALUE: &[u8] = b"a value that will rot";
@@ -53,6 +58,28 @@ pub async fn own_rotten_records(owner: Actor) -> Outcome {
         Either::Right((Ok(false), _)) => Err("the check missed a rotten record".into()),
         Either::Right((Ok(true), _)) => Ok(()),
     }
+}
+
+/// C33: a record of the open run rots on one copy, and the other restarts with the owner. That one may lack later writes.
+pub async fn restart_beside_the_rotten(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, pool, dice) =
+        (Puppet::owner(cluster).await?, cluster.open_pool().await?, &cluster.world.dice);
+    let (rotten, restarted) = dice.pick(&[(0, 1), (1, 0)]);
+    let restarted = cluster.memory_nodes().remove(restarted);
+    owner.order(async |stage| stage.actor.put(&stage.partition()?, [KEY], DOOMED_VALUE).await).await?;
+    sleep(dice.millis(0..=300)).await;
+    let snapshot = restarted.drive.platters.borrow().clone();
+    for _ in 0..dice.below(3) {
+        owner.write().await?;
+    }
+    spoil_the_doomed(&pool, MemberId(rotten)).await?;
+    owner.kill();
+    match dice.one_in(2) {
+        true => cluster.replace_disk(&restarted, snapshot),
+        false => restarted.kill(&cluster.world, Death::Kill),
+    }
+    sleep(REST).await;
+    read_afresh(cluster, &[]).await
 }
 
 async fn spoil_the_doomed(pool: &Pool, member: MemberId) -> Outcome {

@@ -1,10 +1,11 @@
 //! Drills of seats and confirmations. The first two members hold the log, and the first three the seats.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::sleep;
-use tenure_partition::declare_lost;
+use tenure_host::{now, sleep};
+use tenure_partition::{Intent, declare_lost};
 use tenure_pool::MemberId;
 
 use super::LATE;
@@ -93,14 +94,58 @@ pub async fn talkative_giver(cluster: &Rc<Cluster>) -> Outcome {
     receiver.write().await?;
     _ = (giver.read().await, giver.write().await);
     receiver.read().await?;
-    if cluster.setup.has_two_copies() { offer_on_one_seat(cluster).await } else { Ok(()) }
+    let owner = Puppet::start(cluster).await?;
+    accept_a_withdrawn_offer(&receiver, &owner).await?;
+    if cluster.setup.has_two_copies() {
+        lose_a_copy_while_following(cluster, &owner).await?;
+        offer_on_one_seat(cluster).await?;
+    }
+    Ok(())
+}
+
+/// The keys wait from the giver's stop, so a receiver must soon leave a copy of the log that has fallen silent.
+async fn lose_a_copy_while_following(cluster: &Rc<Cluster>, giver: &Puppet) -> Outcome {
+    let receiver = Puppet::start(cluster).await?;
+    let received = receiver.order(async |stage| {
+        let offering = stage.actor.site.prepare_offer(0, |bytes| bytes).await?;
+        stage.hold(offering.receive(now() + LATE, || true).await)
+    });
+    giver.order(async |stage| stage.partition()?.await_offer(now() + LATE).await.map(drop)).await?;
+    sleep(NOTICE / 6).await;
+    receiver.cut_from(&[cluster.world.dice.pick(&[0, 1])]);
+    let cut_at = now();
+    let given = giver.order(async |stage| {
+        let partition = stage.partition()?;
+        partition.hand_over(Some(partition.await_offer(now() + LATE).await?)).await
+    });
+    given.await.and(received.await)?;
+    if cut_at.elapsed() < NOTICE { Ok(()) } else { Err("M3: a receiver waited for a silent copy".into()) }
+}
+
+/// M12: a move is withdrawn after its giver has seen the offer, and the partition must not be left with no owner.
+async fn accept_a_withdrawn_offer(giver: &Puppet, receiver: &Puppet) -> Outcome {
+    let intent = Rc::new(Cell::new(Intent::Receive));
+    let heeded = intent.clone();
+    let received = receiver.order(async move |stage| {
+        let offering = stage.actor.site.prepare_offer(0, |bytes| bytes).await?;
+        stage.hold(offering.receive(now() + LATE, || heeded.get()).await)
+    });
+    let given = giver.order(async move |stage| {
+        let partition = stage.partition()?;
+        let offer = partition.await_offer(now() + LATE).await?;
+        intent.set(Intent::Withdraw);
+        sleep(Duration::from_secs(1)).await;
+        partition.hand_over(Some(offer)).await
+    });
+    given.await.and(received.await)?;
+    Ok(receiver.read().await?)
 }
 
 /// An offer that has lost two of its seats can never be accepted, and must not stand in the way of the next.
 async fn offer_on_one_seat(cluster: &Rc<Cluster>) -> Outcome {
     let withdrawn = Puppet::start(cluster).await?.order(async |stage| {
         let offering = stage.actor.site.prepare_offer(0, |bytes| bytes).await?;
-        _ = offering.receive(tenure_host::now() + 10 * LATE, || true).await;
+        _ = offering.receive(now() + 10 * LATE, || true).await;
         Ok(())
     });
     sleep(LATE).await;

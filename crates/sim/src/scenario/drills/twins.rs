@@ -25,7 +25,7 @@ async fn start_twin(cluster: &Rc<Cluster>, member: usize) {
     sleep(NOTICE / 6).await;
 }
 
-/// It is given the twin's address, and cannot see that the original runs.
+/// It is given the twin's address, and cannot see that the original runs. It goes without C34, as a command may.
 async fn start_beside_the_twin(cluster: &Rc<Cluster>, member: usize) -> Outcome<Puppet> {
     let (world, nodes, machine) = (&cluster.world, cluster.memory_nodes(), cluster.new_machine());
     let (original, twin) = (&nodes[member], &nodes[nodes.len() - 1]);
@@ -33,7 +33,14 @@ async fn start_beside_the_twin(cluster: &Rc<Cluster>, member: usize) -> Outcome<
     cluster.swap_places(original, twin);
     let puppet = Puppet::start_on(cluster, machine).await;
     cluster.swap_places(original, twin);
-    Ok(puppet?)
+    let puppet = puppet?;
+    puppet
+        .order(async |stage| {
+            stage.actor.pool.mix_sides();
+            Ok(())
+        })
+        .await?;
+    Ok(puppet)
 }
 
 /// Returns an owner that has made the twin's seat trusted. The original's still looks so.

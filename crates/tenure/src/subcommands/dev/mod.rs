@@ -4,6 +4,7 @@ mod console;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
@@ -67,15 +68,23 @@ pub fn run(args: Args) -> Result<()> {
     let kept = (0..).take_while(|&number| args.dir.join(NodeId::Memory(number).to_string()).exists()).count();
     let config = Config {
         memory_nodes: if kept > 0 { kept } else { args.memory.into() },
-        compute_nodes: args.compute.into(),
+        compute_nodes: 0,
         memory_bytes: args.size,
         cache_bytes: args.cache,
         threads: args.threads.into(),
         first_compute_port: Some(args.port),
         ..Config::new(env::current_exe()?, &args.dir)
     };
-    say(&format!("Starting {} memory and {} compute nodes...", config.memory_nodes, config.compute_nodes));
+    say(&format!("Starting {} memory and {} compute nodes...", config.memory_nodes, args.compute));
     let mut fleet = Fleet::start(config)?;
+    if kept > 0 {
+        // An earlier release may have made the pool. If it fails where that matters, the compute nodes say why.
+        Command::new(env::current_exe()?)
+            .args(["migrate", "--wait", "0s", "--pool", &fleet.pool()])
+            .output()?;
+    }
+    (0..args.compute).try_for_each(|_| fleet.add_compute().map(drop))?;
+    fleet.wait_until_ready()?;
     let port = args
         .gateway_port
         .map_or_else(|| Port::reserve(args.port - 1).or_else(|_| Port::reserve(0)), Port::reserve)?;

@@ -17,7 +17,7 @@ impl Site {
         info.lines().find_map(|line| line.strip_prefix(&format!("{name}:"))?.parse().ok()).unwrap()
     }
 
-    fn with_pool<T: 'static>(&self, act: impl AsyncFnOnce(Pool) -> T + 'static) -> T {
+    pub(super) fn with_pool<T: 'static>(&self, act: impl AsyncFnOnce(Pool) -> T + 'static) -> T {
         let addresses = Vec::from_iter(self.memory.iter().map(|node| node.address.to_string()));
         block_on(async move { act(Pool::open(&addresses, &Secrets::default()).await.unwrap()).await })
             .unwrap()
@@ -154,6 +154,7 @@ fn original_and_clone() -> (Site, Site) {
     site.stop(&[0, 1, 2, 3]);
     let mut clone = Site::uninitialised(&[1; 4], 16);
     clone.stop(&[0, 1, 2, 3]);
+    clone.memory[3].address = site.memory[3].address;
     for member in 0..4 {
         let [from, to] = [&site, &clone].map(|site| site.memory[member].directory.path());
         assert!(Command::new("cp").arg("-rT").args([from, to]).status().unwrap().success());
@@ -250,8 +251,27 @@ fn a_distant_memory_node_is_checked_when_it_restarts() {
     site.await_status(SAFE);
     site.delay_ms = 150;
     site.start(2);
-    site.write(200..220);
-    site.compute.as_ref().unwrap().expect("a memory node lags");
+    // Only one who waits for a node tests it, and the first writes may pass it over as being down.
+    eventually("it to lag", || {
+        site.write(200..220);
+        site.compute.as_ref()?.output().contains("a memory node lags").then_some(())
+    });
     site.start(2);
     site.await_status(SAFE);
+}
+
+#[test]
+fn a_drain_straight_after_an_addition_waits_for_the_seats_that_this_moves() {
+    let mut site = Site::new(&[1, 1, 2, 2], 16, "");
+    site.write(KEYS);
+    site.await_status(SAFE);
+    drop(site.begin("repair --drain 3"));
+    succeeds(&site.line("repair --cancel"));
+    succeeds(&site.start_another(3, ""));
+    let mut drain = Tenure::start(&site.line("repair --drain 3"));
+    drain.expect("waiting for seats");
+    site.restart_compute();
+    assert!(drain.wait().success(), "{}", drain.output());
+    site.stop(&[3]);
+    site.read(KEYS);
 }

@@ -1,8 +1,8 @@
 use tenure_fleet::NodeId;
 use tenure_resp::Value;
 
-use super::{ways_in, with_gateway};
-use crate::support::{Wire, bulk, error_code, eventually, ok};
+use super::{send, ways_in, with_gateway};
+use crate::support::{Cluster, Wire, bulk, error_code, eventually, ok};
 
 fn load(options: &str, result: i64) -> String {
     format!(
@@ -26,4 +26,32 @@ fn a_library_is_at_once_the_whole_clusters_and_outlasts_a_flush_and_every_node()
     cluster.fleet.restart(NodeId::Compute(0)).unwrap();
     cluster.fleet.wait_until_ready().unwrap();
     eventually("the function is there", || cluster.connect(0).call("FCALL fare 0") == Value::Integer(2));
+}
+
+#[test]
+fn a_library_that_is_too_large_for_the_pool_leaves_the_old_one_whole() {
+    let cluster = Cluster::start_with(|config| {
+        config.compute_nodes = 1;
+        config.init_flags = vec!["--partitions=4".into(), "--segment-size=4KiB".into()];
+    });
+    let mut wire = cluster.connect(0);
+    assert_eq!(wire.call(&load("", 1)), bulk("fares"));
+    let refusal = wire.call(&(load("REPLACE ", 2).replace("'fare'", "'new'") + &"-".repeat(20_000)));
+    assert_eq!(wire.call("FCALL fare 0"), Value::Integer(1));
+    assert!(format!("{refusal:?}").contains("limit"), "{refusal:?}");
+}
+
+#[test]
+fn a_setting_that_has_been_saved_is_not_refused() {
+    let (mut cluster, gateway) = with_gateway(1);
+    let [mut setter, mut reader] = [gateway.address(); 2].map(Wire::connect);
+    let before = reader.call("CONFIG GET notify-keyspace-events");
+    send(&mut setter, "CONFIG SET notify-keyspace-events Ex");
+    eventually("it is saved", || {
+        let setting = reader.call("CONFIG GET notify-keyspace-events");
+        setting != before && error_code(&setting).is_none()
+    });
+    cluster.fleet.kill(NodeId::Compute(0)).unwrap();
+    let reply = setter.receive().unwrap();
+    assert!(reply == ok() || error_code(&reply) == Some("UNKNOWN"), "{reply:?}");
 }

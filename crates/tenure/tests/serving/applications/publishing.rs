@@ -1,12 +1,13 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
+use std::time::{Duration, Instant};
 
-use tenure_fleet::NodeId;
+use tenure_fleet::{Gateway, NodeId, Port};
 use tenure_resp::Value;
 
 use super::{owner_of, ways_in, with_gateway, words};
-use crate::support::{SetOnDrop, Wire, bulk, error_code, eventually, ok, status};
+use crate::support::{Cluster, SetOnDrop, Wire, bulk, error_code, eventually, moved_to, ok, status};
 
 #[test]
 fn a_message_from_any_way_in_reaches_subscribers_on_all_of_them() {
@@ -37,6 +38,14 @@ fn a_message_from_any_way_in_reaches_subscribers_on_all_of_them() {
 }
 
 #[test]
+fn a_subscription_does_not_overtake_its_connections_message() {
+    let (_cluster, gateway) = with_gateway(1);
+    let replies =
+        Wire::connect(gateway.address()).pipeline(&["SET a 1", "PUBLISH a 1", "SUBSCRIBE a"]).unwrap();
+    assert_eq!(replies[1], Value::Integer(0));
+}
+
+#[test]
 fn joins_and_a_leave_lose_no_message_and_keep_each_channels_order() {
     const CHANNELS: usize = 32;
     let (mut cluster, gateway) = with_gateway(1);
@@ -50,7 +59,8 @@ fn joins_and_a_leave_lose_no_message_and_keep_each_channels_order() {
         let mut next = [0; CHANNELS];
         while !is_over.load(Relaxed) {
             let message = |count| format!("SPUBLISH {} {}", count % CHANNELS, next[0] + count / CHANNELS);
-            publisher.pipeline(&Vec::from_iter((0..4 * CHANNELS).map(message))).unwrap();
+            let counts = publisher.pipeline(&Vec::from_iter((0..4 * CHANNELS).map(message))).unwrap();
+            assert!(counts.iter().all(|count| *count == Value::Integer(1)), "{counts:?}");
             for _ in 0..4 * CHANNELS {
                 let message = subscriber.receive().unwrap();
                 let [channel, number] = [1, 2]
@@ -66,6 +76,73 @@ fn joins_and_a_leave_lose_no_message_and_keep_each_channels_order() {
         cluster.fleet.terminate(NodeId::Compute(0)).unwrap();
         cluster.fleet.wait_for_exit(NodeId::Compute(0)).unwrap();
     });
+}
+
+#[test]
+fn a_library_that_follows_its_sharded_channels_is_kept_by_no_former_owner() {
+    let mut cluster = Cluster::start(1, 1);
+    let subscriptions = Vec::from_iter((0..64).map(|channel| format!("SSUBSCRIBE {channel}")));
+    let (address, ioredis) = (cluster.address(0), "ioredis-cluster(ssubscriber)");
+    let subscribe = |name| {
+        let mut wire = Wire::connect(address);
+        wire.call(&format!("CLIENT SETNAME {name}"));
+        (wire.pipeline(&subscriptions).iter().flatten().find_map(moved_to), wire)
+    };
+    let [mut follower, mut other] = [ioredis, "other"].map(|name| subscribe(name).1);
+    assert_eq!(follower.call("PING still"), words("pong still"));
+    cluster.fleet.add_compute().unwrap();
+    eventually("it is disconnected", || follower.pipeline(&["PING"]).is_err());
+    eventually("it is redirected", || subscribe(ioredis).0 == Some(cluster.address(1)));
+    assert_eq!(other.call("PING still"), words("pong still"));
+}
+
+/// The bound is a share of the work's own time, so that it holds at any speed.
+fn assert_stalls_nobody(cluster: &Cluster, work: impl FnOnce() + Send) {
+    let (mut bystander, began, mut longest) = (cluster.connect(0), Instant::now(), Duration::ZERO);
+    thread::scope(|scope| {
+        let worker = scope.spawn(work);
+        while !worker.is_finished() {
+            let asked = Instant::now();
+            bystander.call("PING");
+            longest = longest.max(asked.elapsed());
+            thread::sleep(Duration::from_millis(1));
+        }
+    });
+    assert!(longest < began.elapsed() / 2, "a client waited for {longest:?} of {:?}", began.elapsed());
+}
+
+#[test]
+fn matching_many_patterns_stalls_no_other_client() {
+    let cluster = Cluster::start_with(|config| {
+        (config.compute_nodes, config.init_flags) = (1, vec!["--partitions".into(), "1".into()]);
+    });
+    let (mut subscriber, mut publisher) = (cluster.connect(0), cluster.connect(0));
+    subscriber.pipeline(&Vec::from_iter((0..1000).map(|it| format!("PSUBSCRIBE *{it}")))).unwrap();
+    let script = format!("EVAL for\ti=1,200\tdo\tredis.call('publish',ARGV[1],i)end 0 {}", "c".repeat(4000));
+    assert_stalls_nobody(&cluster, || assert_eq!(publisher.call(&script), Value::Null));
+}
+
+#[test]
+fn requests_with_thousands_of_channels_are_answered_in_order() {
+    let cluster = Cluster::start(1, 1);
+    let (mut wire, names) = (cluster.connect(0), Vec::from_iter((10_000..20_000).map(|it| it.to_string())));
+    let (all, count) = (names.join(" "), names.len() as i64);
+    for command in [
+        format!("subscribe {all}"),
+        format!("unsubscribe {all}"),
+        format!("subscribe {all}"),
+        "unsubscribe".into(),
+    ] {
+        super::send(&mut wire, &command);
+    }
+    for (word, first, step) in [("subscribe", 1, 1), ("unsubscribe", count - 1, -1)].repeat(2) {
+        for (at, name) in (0..).zip(&names) {
+            assert_eq!(
+                wire.receive().unwrap(),
+                Value::Array(vec![bulk(word), bulk(name), Value::Integer(first + step * at)])
+            );
+        }
+    }
 }
 
 #[test]
@@ -159,4 +236,75 @@ fn the_setting_for_events_outlasts_every_node_and_keys_that_nobody_reads_are_ann
         Vec::from_iter((100..200).map(|key| words(&format!("message __keyevent@0__:expired {key}"))))
     );
     assert_eq!(wire.call("KEYS *"), words(""));
+}
+
+#[test]
+fn a_key_that_is_written_just_after_its_deadline_is_announced_as_expired_first() {
+    let (_cluster, gateway) = with_gateway(1);
+    let [mut subscriber, mut wire] = [gateway.address(); 2].map(Wire::connect);
+    assert_eq!(wire.call("CONFIG SET notify-keyspace-events K$x"), ok());
+    subscriber.call("SUBSCRIBE __keyspace@0__:key");
+    for (write, event) in [("SET key 1", "set"), ("INCR key", "incrby")] {
+        wire.call("SET key 1 PX 5");
+        wire.call("SET {key}later 1 PX 20");
+        while wire.call("EXISTS {key}later") == Value::Integer(1) {}
+        wire.call(write);
+        for event in ["set", "expired", event] {
+            assert_eq!(subscriber.receive().unwrap(), words(&format!("message __keyspace@0__:key {event}")));
+        }
+    }
+}
+
+#[test]
+fn a_node_that_the_pool_does_not_confirm_keeps_no_subscriber() {
+    let mut cluster = Cluster::start_with(|config| (config.compute_nodes, config.cuttable_links) = (1, true));
+    let mut subscriber = cluster.connect(0);
+    assert_eq!(error_code(&subscriber.call("SUBSCRIBE news")), None);
+    cluster.fleet.cut(NodeId::Compute(0)).unwrap();
+    eventually("it is disconnected", || subscriber.pipeline(&["PING"]).is_err());
+}
+
+#[test]
+fn with_no_node_up_a_subscriber_is_disconnected_with_no_error() {
+    let (mut cluster, gateway) = with_gateway(1);
+    cluster.fleet.kill(NodeId::Compute(0)).unwrap();
+    let subscribers = ["SUBSCRIBE news", "PSUBSCRIBE n*", "SUBSCRIBE __keyevent@0__:set"].map(|command| {
+        let mut wire = Wire::connect(gateway.address());
+        super::send(&mut wire, command);
+        wire
+    });
+    let mut pipeliner = Wire::connect(gateway.address());
+    let replies = pipeliner.pipeline(&["SUBSCRIBE news", "PING behind"]).unwrap();
+    assert_eq!(
+        (&replies[0].as_array().unwrap()[0], &replies[1]),
+        (&bulk("subscribe"), &words("pong behind"))
+    );
+    assert!(pipeliner.is_closed());
+    for mut wire in subscribers {
+        assert_eq!(wire.receive().unwrap().as_array().unwrap()[2], Value::Integer(1));
+        assert!(wire.is_closed());
+    }
+}
+
+#[test]
+fn patterns_beyond_an_owners_limit_are_refused_and_disturb_nobody() {
+    let mut cluster = Cluster::start_with(|config| {
+        (config.compute_nodes, config.init_flags) = (1, vec!["--partitions".into(), "1".into()]);
+    });
+    let gateways = [(); 9].map(|()| {
+        Gateway::start(&mut cluster.fleet, Port::reserve(0).unwrap(), &[], &Default::default()).unwrap()
+    });
+    let [mut last, mut others @ ..] = gateways.each_ref().map(|it| Wire::connect(it.address()));
+    for (number, wire) in others.iter_mut().enumerate() {
+        let patterns = Vec::from_iter((0..1024).map(|it| format!("PSUBSCRIBE {number}:{it}:*")));
+        assert_eq!(wire.pipeline(&patterns).unwrap().iter().find_map(error_code), None);
+    }
+    last.call("SUBSCRIBE news");
+    let replies = last.pipeline(&["PSUBSCRIBE more*"; 2]).unwrap();
+    assert!(replies.iter().all(|reply| error_code(reply) == Some("ERR")), "{replies:?}");
+    assert_eq!(cluster.connect(0).call("PUBLISH news 1"), Value::Integer(1));
+    assert_eq!(last.receive().unwrap(), words("message news 1"));
+    assert_eq!(last.pipeline(&["SUBSCRIBE a", "UNSUBSCRIBE a"]).unwrap().iter().find_map(error_code), None);
+    drop(others);
+    eventually("there is room again", || error_code(&last.call("PSUBSCRIBE more*")).is_none());
 }

@@ -6,7 +6,7 @@ use tempfile::TempDir;
 use tenure_fleet::{Gateway, NodeId, Port};
 use tenure_resp::Value;
 
-use super::{send, ways_in, words};
+use super::{always_overruns, send, ways_in, words};
 use crate::support::{Cluster, Wire, bulk, error_code, eventually, field, ok, status};
 
 const STAFF: &str = "\u{feff}# Saved on Windows\r\n\
@@ -243,7 +243,11 @@ fn the_same_file_allows_the_same_commands_as_on_valkey() {
             };
             let question = format!("ACL DRYRUN {user} {name}{arguments}");
             let verdict = theirs.call(&question);
-            if error_code(&verdict).is_none() {
+            if ["hgetex", "xclaim", "xautoclaim", "xreadgroup"].contains(&command.name) {
+                // Valkey asks for only half of the access that these use.
+                let has_both = first == keys[0] && (other == keys[0] || command.name != "xreadgroup");
+                assert_eq!(ours.call(&question) == ok(), verdict == ok() && has_both, "{question}");
+            } else if error_code(&verdict).is_none() {
                 assert_eq!(ours.call(&question), verdict, "{question}");
                 verdicts[usize::from(verdict == ok())] += 1;
             }
@@ -254,4 +258,46 @@ fn the_same_file_allows_the_same_commands_as_on_valkey() {
         let [ours, theirs] = [&mut ours, &mut theirs].map(|wire| wire.call(&format!("ACL GETUSER {user}")));
         assert_eq!(ours.as_array().unwrap()[2..], theirs.as_array().unwrap()[2..]);
     }
+}
+
+#[test]
+fn many_names_under_many_wildcard_rules_are_all_checked_and_make_no_long_turn() {
+    let rules = String::from_iter((0..250).map(|number| format!(" ~*:{number}:*")));
+    let directory = TempDir::new().unwrap();
+    let file = save(&directory, &format!("user app on >app +@all{rules}"));
+    let cluster = Cluster::start_with(|config| {
+        (config.compute_nodes, config.compute_flags) = (1, vec!["--acl-file".into(), file]);
+    });
+    let mut wire = log_in(cluster.address(0), "app");
+    assert_eq!(wire.call("SELECT 1"), ok());
+    let keys = Vec::from_iter((0..3200).map(|number| format!("{number:0100}:249:"))).join(" ");
+    let script = "return\tredis.call('MSET',unpack(ARGV))";
+    for (command, is_allowed) in [
+        (format!("MSET {keys}"), true),
+        (format!("MSET {keys} other 1"), false),
+        (format!("EVAL {script} 1 a:0:b {keys}"), true),
+        (format!("EVAL {script} 1 a:0:b {keys} other 1"), false),
+        (format!("ACL DRYRUN app MSET {keys} other 1"), false),
+        (format!("MULTI;MSET {keys};EXEC"), true),
+        ("KEYS *".into(), true),
+        (format!("DEL {keys};BLPOP {keys} 0.3"), true),
+    ] {
+        let is_long = always_overruns(&mut wire, 0, |wire| {
+            let replies = wire.pipeline(&Vec::from_iter(command.split(';').chain(["PING"]))).unwrap();
+            assert_eq!(replies.last(), Some(&status("PONG")));
+            let text = format!("{replies:?}");
+            // A slow machine may spend a script's whole budget on the check.
+            if !text.contains("longer than the limit") {
+                assert!(
+                    if is_allowed { !text.contains("Error") } else { text.contains("o permissions") },
+                    "{text:.200}"
+                );
+            }
+        });
+        assert!(!is_long, "{command:.20}");
+    }
+    assert_eq!(
+        log_in(cluster.address(0), "root").pipeline(&["SELECT 1", "GET other"]).unwrap(),
+        [ok(), Value::Null]
+    );
 }

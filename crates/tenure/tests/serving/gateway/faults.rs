@@ -139,3 +139,36 @@ fn a_long_pipeline_that_was_abandoned_at_once_does_not_land_behind_a_later_write
         assert_eq!(later.call("GETDEL 1999"), bulk("new"));
     }
 }
+
+#[test]
+fn a_request_is_not_refused_as_soon_as_its_owner_has_given_up_on_the_pool() {
+    let mut cluster = Cluster::start(1, 1);
+    let gateway = start_gateway(&mut cluster, &[]);
+    let mut wire = Wire::connect(gateway.address());
+    assert_eq!(wire.call("SET key 0"), ok());
+    let memory_nodes = Vec::from_iter(cluster.fleet.ids().filter(|node| !node.is_compute()));
+    memory_nodes.into_iter().for_each(|node| cluster.fleet.freeze(node).unwrap());
+    let began = Instant::now();
+    assert_eq!(error_code(&wire.call("GET key")), Some("TRYAGAIN"));
+    assert!(began.elapsed() > Duration::from_millis(2700), "{:?}", began.elapsed());
+}
+
+#[test]
+fn a_bulk_load_goes_on_after_a_pause_of_its_gateway() {
+    const COUNT: usize = 60_000;
+    let mut cluster = Cluster::start(1, 1);
+    let mut gateway = start_gateway(&mut cluster, &[]);
+    let mut wire = Wire::connect(gateway.address());
+    let mut stream = wire.stream.try_clone().unwrap();
+    let request = encode(&[format!("SET key {}", "v".repeat(1000))]);
+    let sender = thread::spawn(move || stream.write_all(&request.repeat(COUNT)));
+    for count in 0..COUNT {
+        assert_eq!(wire.receive().unwrap(), ok());
+        if [100, 3000, 6000].contains(&count) {
+            gateway.freeze().unwrap();
+            thread::sleep(Duration::from_millis(600));
+            gateway.thaw().unwrap();
+        }
+    }
+    sender.join().unwrap().unwrap();
+}

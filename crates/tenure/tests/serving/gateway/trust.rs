@@ -10,17 +10,19 @@ use tenure_resp::{Value, key_slot, write_request};
 
 use crate::support::{Cluster, Wire, encode, error_code, is_end, ok};
 
-fn hello([pool, node]: [u128; 2], versions: &str) -> BytesMut {
+pub const OPENING: u8 = 65;
+
+pub fn hello([pool, node]: [u128; 2], versions: &str) -> BytesMut {
     let (mut hello, body) = (BytesMut::new(), [&pool.to_le_bytes()[..], &node.to_le_bytes(), &[0]].concat());
     write_request(&mut hello, &[b"TENURE.PEER", versions.as_bytes(), &body]);
     hello
 }
 
-fn message(kind: u8, rest: &[u8]) -> Vec<u8> {
+pub fn message(kind: u8, rest: &[u8]) -> Vec<u8> {
     [&(rest.len() as u32 + 1).to_le_bytes()[..], &[kind], rest].concat()
 }
 
-fn read_order(kind: u8, slot: u16, work: &[u8]) -> Vec<u8> {
+pub fn read_order(kind: u8, slot: u16, work: &[u8]) -> Vec<u8> {
     let mut rest = vec![0; 8];
     rest.put_u16_le(slot);
     rest.put_u64_le(1);
@@ -58,14 +60,13 @@ fn it_needs_a_clients_password_and_not_the_secret_and_makes_nobody_an_admin() {
 }
 
 #[test]
-fn a_message_that_no_client_could_cause_ends_the_channel() {
-    const OPENING: u8 = 65;
+fn a_message_that_no_client_could_cause_gets_an_error_or_ends_the_channel() {
     let cluster = Cluster::start(1, 1);
     let (mut client, slot) = (cluster.connect(0), key_slot(b"key"));
     assert_eq!(client.call("SET key value"), ok());
     let identity = client.pool_and_node();
-    // Whether a read behind it is answered.
-    let is_tolerated = |first: &[u8]| {
+    // What comes until a read behind it is answered, unless the channel ends.
+    let answers_to = |first: &[u8]| {
         let (mut stream, mut input, mut buffer) = (cluster.connect(0).stream, Vec::new(), [0; 256]);
         stream.write_all(&hello(identity, "4")).unwrap();
         stream.read_exact(&mut buffer[..5]).unwrap();
@@ -75,27 +76,32 @@ fn a_message_that_no_client_could_cause_ends_the_channel() {
         );
         while !input.windows(5).any(|bytes| bytes == b"value") {
             match stream.read(&mut buffer) {
-                Ok(0) => return false,
+                Ok(0) => return None,
                 Ok(count) => input.extend_from_slice(&buffer[..count]),
-                Err(error) => return !is_end(&error),
+                Err(error) if is_end(&error) => return None,
+                Err(error) => panic!("{error}"),
             }
         }
-        true
+        Some(String::from_utf8_lossy(&input).into_owned())
     };
     let page_of = |keys: u32| read_order(4, slot, &[&[0; 4], &keys.to_le_bytes()[..], &[0; 2]].concat());
-    assert!(is_tolerated(&page_of(10)));
+    assert!(!answers_to(&page_of(10)).unwrap().contains("-ERR"));
     for (what, bytes) in [
-        ("news of the node's death", message(64, &[0xff; 8])),
-        ("a second opening", message(OPENING, &[8; 32])),
         ("a key of another partition", read_order(0, slot ^ 8192, &encode(&["GET key"]))),
         ("an admin's command", read_order(0, slot, &encode(&["FLUSHALL"]))),
         ("a write that passes for a read", read_order(0, slot, &encode(&["DEL key"]))),
         ("too large a page", page_of(u32::MAX)),
         ("too many steps", read_order(3, slot, &[vec![0; 4], vec![2; 200_000]].concat())),
+    ] {
+        assert!(answers_to(&bytes).expect(what).contains("-ERR the key's owner cannot run"), "{what}");
+    }
+    for (what, bytes) in [
+        ("news of the node's death", message(64, &[0xff; 8])),
+        ("a second opening", message(OPENING, &[8; 32])),
         ("too long an order", [&(100_u32 << 20).to_le_bytes()[..], &[0]].concat()),
         ("an order that never ends", [&(20_u32 << 20).to_le_bytes()[..], &[0]].concat()),
     ] {
-        assert!(!is_tolerated(&bytes), "{what}");
+        assert_eq!(answers_to(&bytes), None, "{what}");
     }
     assert_eq!(client.call("DBSIZE"), Value::Integer(1));
 

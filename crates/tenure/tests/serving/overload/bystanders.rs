@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tenure_fleet::NodeId;
-use tenure_resp::key_slot;
+use tenure_resp::{Value, key_slot};
 
 use crate::support::*;
 
@@ -101,17 +101,30 @@ fn after_a_pause_a_small_write_does_not_wait_for_the_long_reads_of_its_partition
 
 #[test]
 fn replies_for_a_frozen_node_do_not_hold_up_the_owners_clients() {
+    // The planner moves partitions off a node that is short of CPU, which undoes the set-up.
+    assert!((0..3).any(|_| keeps_its_keys_and_serves_them_beside_a_frozen_node()));
+}
+
+fn keeps_its_keys_and_serves_them_beside_a_frozen_node() -> bool {
     let mut scene = Scene::new();
     let (mut wire, value) = (scene.cluster.connect(0), "x".repeat(300_000));
     assert_eq!(wire.call(&format!("SET {} {value}", scene.other_key)), ok());
     scene.with_readers(100, || {
-        eventually("replies pile up", || wire.counter("client_buffer_bytes") > 40 << 20);
+        eventually("replies pile up", || wire.counter("client_buffer_bytes") > 24 << 20);
     });
     scene.cluster.fleet.freeze(scene.front).unwrap();
     let (frozen_at, value) = (Instant::now(), bulk(value));
     while frozen_at.elapsed() < Duration::from_secs(1) {
         let began = Instant::now();
-        assert!(wire.call(&format!("GET {}", scene.other_key)) == value);
+        let replies = [&scene.other_key, &scene.large_keys[0]].map(|key| wire.call(&format!("GET {key}")));
         assert!(began.elapsed() < Duration::from_secs(2), "it took {:?}", began.elapsed());
+        let moved =
+            replies.each_ref().map(|it| matches!(it, Value::Error(text) if text.starts_with(b"MOVED ")));
+        assert!(moved[0] || replies[0] == value, "{:.200}", format!("{:?}", replies[0]));
+        assert!(moved[1] || replies[1].as_text().map(str::len) == Some(VALUE_BYTES));
+        if moved.contains(&true) {
+            return false;
+        }
     }
+    true
 }

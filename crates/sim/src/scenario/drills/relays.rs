@@ -1,0 +1,86 @@
+//! A drill of S41. A client with many addresses may reach each node from another, and must still come to rest.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_host::sleep;
+use tenure_resp::Value;
+
+use crate::scenario::cluster::Cluster;
+use crate::scenario::setup::Setup;
+use crate::workload::{Client, Habits};
+use crate::world::{Clock, MachineId, Process};
+
+const NODES: usize = 5;
+const ADDRESSES: usize = 16;
+/// Relays are provoked by chance, after about 30 on average.
+const MOST_SURVEYS: usize = 1000;
+
+/// Each is from one node to another.
+type Redirects = BTreeSet<(String, String)>;
+
+pub fn apply(setup: &mut Setup) {
+    (setup.compute_nodes, setup.most_threads, setup.provoked) =
+        (NODES, 1, vec!["control: the busiest slot counts as hot"]);
+    setup.pool.partitions = Some(16);
+    setup.member_bytes += 512 * u64::from(super::SEGMENT_BYTES);
+}
+
+pub async fn come_to_rest(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let (machines, mut last) = ([(); ADDRESSES].map(|()| cluster.new_machine()), Redirects::new());
+    for _ in 0..MOST_SURVEYS {
+        let redirects = survey(cluster, machines).await;
+        let is_spread = BTreeSet::from_iter(redirects.iter().map(|(_, to)| to)).len() > 1;
+        cluster.world.set_calm(is_spread);
+        // One survey may span a change of the plan.
+        if redirects == last && is_spread {
+            return if has_loop(&redirects) {
+                Err(format!("redirects go round: {redirects:?}"))
+            } else {
+                Ok(())
+            };
+        }
+        last = redirects;
+    }
+    Err("the hot key's clients were never spread".into())
+}
+
+/// Asks every node for the hot key, from each address.
+async fn survey(cluster: &Rc<Cluster>, machines: [MachineId; ADDRESSES]) -> Redirects {
+    let reports = Rc::new(RefCell::new(Vec::new()));
+    for machine in machines {
+        let (own, reports) = (cluster.clone(), reports.clone());
+        Process::new("client".into(), machine, Clock::default()).spawn_thread(&cluster.world, async move {
+            let redirects = ask_every_node(&own).await;
+            reports.borrow_mut().push(redirects);
+        });
+    }
+    while reports.borrow().len() < ADDRESSES {
+        sleep(Duration::from_millis(150)).await;
+    }
+    reports.take().into_iter().flatten().collect()
+}
+
+async fn ask_every_node(cluster: &Cluster) -> Redirects {
+    let (mut client, mut redirects) =
+        (Client::new(cluster.workload.clone(), Habits::default()), Redirects::new());
+    for node in cluster.compute_nodes() {
+        let address = format!("{}{}", node.process.machine.ip(), Client::PORT);
+        let replies = client.exchange(&address, vec![vec![b"GET".to_vec(), b"hot".to_vec()]]).await;
+        if let [Value::Error(error)] = &replies[..]
+            && let ["MOVED", _, to] = Vec::from_iter(String::from_utf8_lossy(error).split(' '))[..]
+        {
+            redirects.insert((address, to.to_owned()));
+        }
+    }
+    redirects
+}
+
+fn has_loop(redirects: &Redirects) -> bool {
+    let onwards = |from: BTreeSet<&String>, _| {
+        redirects.iter().filter(|redirect| from.contains(&redirect.0)).map(|(_, to)| to).collect()
+    };
+    !(0..NODES).fold(redirects.iter().map(|(from, _)| from).collect(), onwards).is_empty()
+}
