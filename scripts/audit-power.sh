@@ -63,6 +63,17 @@ stall() {
     fsfreeze --unfreeze "$disks/cache$1"
 }
 
+# A directory's version, in the superblock after its checksum and name, rises from 2 at its first placement.
+have_all_placed() {
+    local node
+    for node in "${memory[@]}"; do
+        if (($(od -An -tu4 -j16 -N4 "$disks/files$node/node/disk/image") < 3)); then
+            echo "memory node $node placed no write, so the load was too light" >&2
+            return 1
+        fi
+    done
+}
+
 ip link set lo up
 # On tmpfs, a shutdown or a freeze that misses its mount fails, and cannot reach a real disk.
 # Memory nodes see through the loop devices to it, and so need --allow-volatile.
@@ -84,6 +95,10 @@ nodes=127.0.0.1:7000,127.0.0.1:7010,127.0.0.1:7020,127.0.0.1:7030
 "$binaries/tenure-audit" run --nodes "$nodes" --any-key 127.0.0.1:7009,127.0.0.1:7019,127.0.0.1:7029,127.0.0.1:7039 --memory "$pool" --copies "$copies" \
     --sentries 32 --out "$work/record.json" --duration $((faults * seconds_a_fault + 10))s &
 audit=$!
+# Only a busy memory node places writes (D1, D2). With one copy, even this is too little.
+"$binaries/tenure" bench steady --address "$nodes" --keys 600 --value-size 100KB --skew 0 --writes 50% \
+    --closed 16 --threads 1 --duration $((faults * seconds_a_fault))s --out "$work/bench" >"$work/bench.log" 2>&1 &
+bench=$!
 for ((fault = 0; fault < faults; fault++)); do
     sleep $seconds_a_fault &
     turn=$! node=$((RANDOM % 3))
@@ -113,7 +128,7 @@ for ((fault = 0; fault < faults; fault++)); do
     esac
     wait $turn
 done
-if ! wait $audit || ! "$binaries/tenure" check --pool "$pool"; then
+if ! wait $audit || ! wait $bench || ! "$binaries/tenure" check --pool "$pool" || { ((copies == 2)) && ! have_all_placed; }; then
     echo "kept $work" >&2
     exit 1
 fi

@@ -86,10 +86,10 @@ class Machine:
             os.kill(pid, number)
 
     def usage(self) -> dict[str, float]:
-        """Running totals: CPU seconds of the machine and of its nodes, and TCP's segments."""
+        """Running totals: CPU seconds of the machine and of its nodes, TCP's segments, and IP's bytes both ways."""
         tick = os.sysconf("SC_CLK_TCK")
         user, nice, system, _, _, hard, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
-        tcp = dict(zip(*(line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line)))
+        tcp, ip = counters("snmp", "Tcp:"), counters("netstat", "IpExt:")
         nodes = 0
         for pid in self.running().values():
             with suppress(FileNotFoundError, ProcessLookupError):
@@ -101,7 +101,13 @@ class Machine:
             "nodes_cpu": nodes / tick,
             "sent": int(tcp["OutSegs"]),
             "resent": int(tcp["RetransSegs"]),
+            "megabytes": (int(ip["InOctets"]) + int(ip["OutOctets"])) / 1e6,
         }
+
+
+def counters(file: str, group: str) -> dict[str, str]:
+    lines = Path("/proc/net", file).read_text().splitlines()
+    return dict(zip(*(line.split() for line in lines if line.startswith(group))))
 
 
 # Fields of /proc/PID/stat, counted from after the command's name.

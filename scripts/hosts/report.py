@@ -17,6 +17,7 @@ HEADINGS = (
     "at", "event", "nodes", "answered/s", "failed", "GET p50", "p99", "worst p99", "SET p99", "longest",
     "B/request", "worst", "verbs/read", "frames", "confirms", "moves", "takeovers", "victim's after",
 )  # fmt: skip
+STRIKE_COMPUTE_NODES = ("kill", "freeze", "lose-zone")
 
 
 def readings(path: Path) -> dict[int, Any]:
@@ -71,13 +72,14 @@ def print_events(run: Any, seconds: list[Any], takeovers: list[tuple[float, str]
         at, since = event["second"], run["start"] + event["second"]
         # An heir's clock may be a little behind the victim's.
         taken = [(time - since, owner) for time, owner in takeovers if -0.1 <= time - since < end - at - 0.1]
-        victims = [run["addresses"][node] for node in event["nodes"] if event["action"] in ("kill", "freeze")]
+        victims = [run["addresses"][node] for node in event["nodes"] if event["action"] in STRIKE_COMPUTE_NODES]
         delays = [delay for delay, owner in taken if owner in victims]
         last = f"{max(delays):.3f} s" if delays else ""
         return [f"{at} s", event["action"], *figures(seconds[at:end]), str(len(taken)), last]
 
     ends = [event["second"] for event in run["events"][1:]] + [run["seconds"]]
-    print_table([HEADINGS, *map(row, run["events"], ends)])
+    whole = row({"second": 0, "action": "all", "nodes": []}, run["seconds"])
+    print_table([HEADINGS, *map(row, run["events"], ends), whole])
 
 
 def print_usage(run: Any, usage: dict[str, dict[int, Any]]) -> None:
@@ -87,10 +89,10 @@ def print_usage(run: Any, usage: dict[str, dict[int, Any]]) -> None:
         spans = pairwise(list(totals.values())[::5])
         return max(((last[name] - first[name]) / (last["time"] - first["time"]) for first, last in spans), default=0.0)
 
-    rows = [["role", "cores", "in nodes", "stolen", "segments/s", "resent"]]
+    rows = [["role", "cores", "in nodes", "stolen", "segments/s", "resent", "MB/s"]]
     for role, hosts in run["hosts"].items():
         if known := [usage[host] for host in hosts if host in usage]:
-            names = ("cpu", "nodes_cpu", "stolen", "sent", "resent")
+            names = ("cpu", "nodes_cpu", "stolen", "sent", "resent", "megabytes")
             peaks = ([peak(totals, name) for totals in known] for name in names)
             rows.append([role, *(f"{median(values):.2f}, {max(values):.2f}" for values in peaks)])
     print_table(rows)

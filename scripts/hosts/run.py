@@ -29,6 +29,8 @@ from valkey_nodes import Valkey
 KEYS_FOR_A_REQUEST_A_SECOND = 200
 # For all generators together. A closed loop's requests gather at the slowest node, which must answer them in seconds.
 SWEEP_WINDOW = 60_000
+# In a large pool, a `tenure status` each second would move as many bytes as the requests do.
+SECONDS_BETWEEN_STATUSES = 15
 
 
 def parse() -> argparse.Namespace:
@@ -36,9 +38,10 @@ def parse() -> argparse.Namespace:
     add = parser.add_argument
     add("hosts", type=Path, help="a file with lines of ROLE HOST; roles: memory, compute, load, operator, valkey")
     add("step", choices=["start", "load", *SCENARIOS, "stop"], help="stop also deletes the data")
-    add("--keys", type=int, default=400_000_000, help="the same for every step, as the next six are")
+    add("--keys", type=int, default=400_000_000, help="the same for every step, as the next seven are")
     add("--value-size", type=int, default=1000, help="in bytes")
     add("--pool-ratio", type=float, default=3.0, help="the pool's size over the data's, for both copies")
+    add("--cache", help="each compute node's, such as 42MB (default: the full fleet's hold 1%% of the data)")
     add("--compute-per-host", type=int, default=1, help="compute nodes on each of their hosts")
     add("--members", type=int, default=1, help="memory nodes on each of theirs")
     add("--valkey-per-host", type=int, default=1, help="primaries on each Valkey host, which has as many replicas")
@@ -49,6 +52,7 @@ def parse() -> argparse.Namespace:
     add("--member", type=int, default=3, help="the memory or Valkey host that fails; an evening destroys the next")
     add("--machines-fail", action="store_true", help="you power off, restart and destroy machines, so kill no process")
     add("--valkey", action="store_true", help="run Valkey Cluster instead of Tenure")
+    add("--init-flags", default="", help="more flags for tenure init")
     add("--bench-flags", default="", help="more flags for tenure bench")
     add("--tenure", default="tenure", help="the binary")
     add("--secrets", type=Path, default="/etc/tenure", help="holds the files `secret` and `password`")
@@ -94,7 +98,7 @@ class Part:
         self.machine = machine = Machine(options.host, read_hosts(options.hosts), directory, out, options.secrets)
         self.system: Tenure | Valkey = Tenure(
             machine, options.tenure, options.keys, options.value_size, options.pool_ratio, options.port,
-            options.compute_per_host, options.members, options.zones,
+            options.compute_per_host, options.members, options.zones, options.cache, shlex.split(options.init_flags),
         )  # fmt: skip
         if options.valkey:
             self.system = Valkey(machine, options.port, options.valkey_per_host)
@@ -116,7 +120,8 @@ class Part:
                 shutil.rmtree(self.machine.directory)
             case step if options.at:
                 rate = options.rate or options.keys // KEYS_FOR_A_REQUEST_A_SECOND
-                self.measure(SCENARIOS[step](Size(self.nodes, rate, options.member, options.at)))
+                size = Size(self.nodes, rate, options.member, options.at, self.system.last_zone(self.nodes))
+                self.measure(SCENARIOS[step](size))
             case _:
                 raise SystemExit("--host needs --at, the same on every host")
 
@@ -130,7 +135,7 @@ class Part:
             generators = len(machine.hosts["load"])
             command += ["--sweep-window", str(SWEEP_WINDOW // generators)]
             command += ["--part", f"{place}/{generators}", *flags, *shlex.split(options.bench_flags)]
-            with (out / f"{workload}.txt").open("w") as log:
+            with (out / f"{workload}.txt").open("a") as log:
                 subprocess.run(command, stdout=log, stderr=log, check=True)
 
     def measure(self, scenario: Scenario) -> None:
@@ -140,12 +145,12 @@ class Part:
 
         def carry_out(event: Event) -> None:
             sleep_until(start + event.second)
-            if not (options.machines_fail and event.action in ("power-off", "destroy")):
+            if not (options.machines_fail and event.action in ("power-off", "destroy", "lose-zone")):
                 self.system.carry_out(event)
 
-        def record(name: str, reading: Callable[[], object]) -> None:
+        def record(name: str, reading: Callable[[], object], period: int = 1) -> None:
             with (out / f"{name}.jsonl").open("w", buffering=1) as file:
-                for second in range(scenario.seconds + 1):
+                for second in range(0, scenario.seconds + 1, period):
                     if time.time() < start + second:
                         sleep_until(start + second)
                         print(json.dumps([second, reading()]), file=file)
@@ -162,7 +167,7 @@ class Part:
                 addresses = list(map(self.system.address, range(self.nodes)))
                 facts = {"start": start, "hosts": machine.hosts, "addresses": addresses}
                 (out / "run.json").write_text(json.dumps(asdict(scenario) | facts))
-                work.append(threads.submit(record, "health", self.system.health))
+                work.append(threads.submit(record, "health", self.system.health, SECONDS_BETWEEN_STATUSES))
             for task in work:
                 task.result()
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 WARMUP = 15
 FREEZE = 3
-# How long a memory machine is without power.
+# How long a memory machine is without power, or a lost zone is silent before its processes are killed.
 OUTAGE = 10
 # Nodes with lower numbers are never victims, since generators start from their addresses.
 SEEDS = 2
@@ -18,6 +18,7 @@ MARKS = {
     "freeze": f"freeze {{}} for {FREEZE}s",
     "power-off": f"restart-memory 1 for {OUTAGE}s",
     "destroy": "restart-memory 1",
+    "lose-zone": "kill {}",
 }
 
 
@@ -51,6 +52,11 @@ class Size:
     # The first of the two neighbouring memory hosts that fail.
     member: int
     seed: int
+    # The compute nodes of the last zone, if there are three zones or more.
+    last_zone: list[int]
+
+    def quarter(self) -> int:
+        return max(SEEDS, -(-self.nodes // 4))
 
     def victims(self, count: int) -> list[int]:
         if self.nodes < SEEDS + count:
@@ -58,13 +64,12 @@ class Size:
         return random.Random(self.seed).sample(range(SEEDS, self.nodes), count)
 
 
-def evening(size: Size) -> Scenario:
-    quarter, half = max(SEEDS, -(-size.nodes // 4)), size.nodes // 2
-    *killed, frozen = size.victims(3)
-    survivors = [node for node in range(size.nodes) if node not in killed]
-    events = [
+def rise(size: Size) -> list[Event]:
+    """The fleet doubles twice, each time before the rate does."""
+    half = size.nodes // 2
+    return [
         Event(0, "quiet"),
-        Event(10, "join", list(range(quarter, half))),
+        Event(10, "join", list(range(size.quarter(), half))),
         Event(24, "quiet"),
         Event(30, "ramp"),
         Event(38, "quiet"),
@@ -72,6 +77,18 @@ def evening(size: Size) -> Scenario:
         Event(58, "quiet"),
         Event(64, "ramp"),
         Event(75, "quiet"),
+    ]
+
+
+def profile(peak_ends: int) -> str:
+    return f"30s=25%, 34s=50%, 64s=50%, 70s=100%, {peak_ends}s=100%, {peak_ends + 4}s=25%"
+
+
+def evening(size: Size) -> Scenario:
+    *killed, frozen = size.victims(3)
+    survivors = [node for node in range(size.nodes) if node not in killed]
+    events = [
+        *rise(size),
         Event(85, "kill", killed[:1]),
         Event(92, "kill", killed[1:]),
         Event(99, "freeze", [frozen]),
@@ -81,12 +98,32 @@ def evening(size: Size) -> Scenario:
         Event(165, "repair", [size.member + 1]),
         Event(440, "ramp"),
         Event(450, "quiet"),
-        Event(460, "leave", survivors[quarter:]),
+        Event(460, "leave", survivors[size.quarter() :]),
         Event(474, "quiet"),
     ]
-    profile = "30s=25%, 34s=50%, 64s=50%, 70s=100%, 440s=100%, 444s=25%"
-    flags = ["--rate", str(size.rate), "--hot-rate", str(size.rate // 10), "--profile", profile]
-    return Scenario(quarter, 480, events, flags)
+    flags = ["--rate", str(size.rate), "--hot-rate", str(size.rate // 10), "--profile", profile(440)]
+    return Scenario(size.quarter(), 480, events, flags)
+
+
+def outage(size: Size) -> Scenario:
+    """A short evening, at whose peak the last zone's memory and compute hosts are lost until after the shrink."""
+    if not size.last_zone:
+        raise SystemExit("this run needs --zones 3 or more, and compute nodes in each")
+    killed, frozen = size.victims(2)
+    survivors = [node for node in range(size.nodes) if node not in (killed, *size.last_zone)]
+    events = [
+        *rise(size),
+        Event(85, "kill", [killed]),
+        Event(92, "freeze", [frozen]),
+        Event(100, "lose-zone", size.last_zone),
+        Event(115, "quiet"),
+        Event(140, "ramp"),
+        Event(146, "quiet"),
+        Event(150, "leave", survivors[size.quarter() :]),
+        Event(180, "quiet"),
+        Event(190, "zone-back"),
+    ]
+    return Scenario(size.quarter(), 210, events, ["--rate", str(size.rate), "--profile", profile(140)])
 
 
 def steady(size: Size) -> Scenario:
@@ -116,5 +153,5 @@ def destroy(size: Size) -> Scenario:
 
 
 SCENARIOS: dict[str, Callable[[Size], Scenario]] = {
-    scenario.__name__: scenario for scenario in (evening, steady, saturate, double, kills, destroy)
+    scenario.__name__: scenario for scenario in (evening, outage, steady, saturate, double, kills, destroy)
 }

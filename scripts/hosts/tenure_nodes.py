@@ -27,6 +27,8 @@ class Tenure:
     compute_per_host: int
     members: int
     zones: int | None
+    cache: str | None
+    init_flags: list[str]
 
     def data(self) -> int:
         return self.keys * (BYTES_A_NAME + self.value_size)
@@ -42,6 +44,15 @@ class Tenure:
         turn, place = divmod(node, len(self.machine.hosts["compute"]))
         return f"{self.machine.hosts['compute'][place]}:{self.port + self.members + turn}"
 
+    def last_zone(self, nodes: int) -> list[int]:
+        """Its compute nodes, if the cluster can do without it."""
+        hosts, zones = len(self.machine.hosts["compute"]), self.zones or 1
+        return [node for node in range(nodes) if zones >= 3 and node % hosts % zones == zones - 1]
+
+    def is_in_last_zone(self, role: str) -> bool:
+        place, zones = self.machine.place(role), self.zones or 1
+        return place is not None and place % zones == zones - 1
+
     def command(self, subcommand: str, *flags: object) -> list[str]:
         ports = f"{self.port}-{self.port + self.members - 1}" if self.members > 1 else self.port
         pool = ",".join(f"{host}:{ports}" for host in self.machine.hosts["memory"])
@@ -56,7 +67,7 @@ class Tenure:
         self.resize(nodes)
         if self.machine.place("operator") == 0:
             zones = ",".join(self.zone("memory", host) for host in self.machine.hosts["memory"])
-            subprocess.run(self.command("init", "--zones", zones, "--wait", "120s"), check=True)
+            subprocess.run(self.command("init", "--zones", zones, "--wait", "120s", *self.init_flags), check=True)
 
     def start_memory(self) -> None:
         if self.machine.place("memory") is not None:
@@ -80,7 +91,7 @@ class Tenure:
         is_member = event.nodes == [machine.place("memory")]
         match event.action:
             case "join":
-                cache = int(self.data() * CACHE_SHARE / self.full_fleet())
+                cache = self.cache or int(self.data() * CACHE_SHARE / self.full_fleet())
                 for node in self.own(event.nodes):
                     flags = ["--listen", self.address(node), "--cache", cache, "--log-format", "json"]
                     flags += ["--zone", self.zone("compute", machine.name)] if self.zones else []
@@ -100,6 +111,17 @@ class Tenure:
             case "destroy" if is_member:
                 machine.send("memory", SIGKILL)
                 shutil.rmtree(machine.directory / "memory")
+            case "lose-zone":
+                names = [f"compute-{node}" for node in self.own(event.nodes)]
+                names += ["memory"] if self.is_in_last_zone("memory") else []
+                # A lost machine closes no connection, so its peers must first notice its silence.
+                for name in names:
+                    machine.send(name, SIGSTOP)
+                time.sleep(OUTAGE)
+                for name in names:
+                    machine.send(name, SIGKILL)
+            case "zone-back" if self.is_in_last_zone("memory"):
+                self.start_memory()
             case "repair" if machine.place("operator") == 0:
                 # One that still answers would be drained instead.
                 lost = range(event.nodes[0] * self.members, (event.nodes[0] + 1) * self.members)

@@ -42,6 +42,10 @@ class Valkey:
     def address(self, node: int) -> str:
         return "{}:{}".format(*self.location(node))
 
+    def last_zone(self, nodes: int) -> list[int]:
+        """Its replicas are placed without regard to zones, so none can be lost."""
+        return []
+
     def own(self) -> list[int]:
         return [node for node in range(self.full_fleet()) if self.location(node)[0] == self.machine.name]
 

@@ -36,15 +36,12 @@ DRIVERS = {
     "go-redis": ["target/go-redis/watch"],
 } | {name: ["node", "tests/clients/node/watch.js", name] for name in NODE}
 NAME = "watch:dispatch"
-# redis-rs has no option for a name.
-NAMED = [library for library in DRIVERS if library not in ("redis-rs", "late")]
+NAMED = [library for library in DRIVERS if library != "late"]
 REFUSED = {
-    ("redis-rs", "cluster"),
-    ("node-redis", "cluster"),
     ("checking", "single"),
     ("unready", "single"),
-    *itertools.product(("ioredis", "unnamed", "late", "twice"), ("cluster", "single")),
-    *itertools.product(("GLIDE", "renamed", "renamed-resp2"), ("cluster", "single")),
+    *itertools.product(("ioredis", "unnamed", "late", "twice", "node-redis"), ("cluster", "single")),
+    *itertools.product(("GLIDE", "renamed", "renamed-resp2", "redis-rs"), ("cluster", "single")),
 }
 # For libraries to notice a closed connection, and to open another.
 RECONNECTION_SECONDS = 3

@@ -7,12 +7,12 @@ Right: the migration succeeds. --control never begins to add the node that dies.
 import time
 
 from harness.checks import check, judge
-from harness.hosts import Hosts
 from harness.script import main
+from harness.tools import Pool
 
 
 def case(lab, control):
-    pool = Hosts(lab, [1, 2], init_args=("--copies", "1"))
+    pool = Pool(lab, [1, 2], init_args=("--copies", "1"))
     pool.fill(1000)
     if not control:
         node = pool.spare_on(3)

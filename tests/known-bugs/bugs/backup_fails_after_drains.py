@@ -8,15 +8,15 @@ Right: the backup exits 0 with every key. The control drains or wipes only the f
 import sys
 import time
 
+from harness.backups import read_backup
 from harness.checks import judge
-from harness.hosts import Hosts
 from harness.network import text
 from harness.script import main
-from harness.site import read_backup
+from harness.tools import Pool
 
 
 def case(lab, control):
-    pool = Hosts(lab, range(1, 6), mib=96)
+    pool = Pool(lab, range(1, 6), mib=96)
     values, path = pool.fill(20_000, "{a}"), lab.folder / "backup"
     fullest = sorted(pool.status()["memory_nodes"], key=lambda node: -node["used_bytes"])
     victims = {node["id"]: pool.memory[node["id"]] for node in fullest[: 1 if control else 2]}

@@ -9,19 +9,14 @@ import time
 
 from harness.checks import Crew, judge, now
 from harness.clients import Client
-from harness.hosts import Hosts
 from harness.script import main
+from harness.tools import Pool
 
 KEYS, VALUE, LOOKS = 50_000, b"x" * 4000, 30
 
 
-class Large(Hosts):
-    def tool(self, *words):
-        return super().tool(*(("init", "--partitions", "1024") if words[0] == "init" else words))
-
-
 def case(lab, control):
-    pool, written, is_writing = Large(lab, range(1, 9), mib=192), [], True
+    pool, written, is_writing = Pool(lab, range(1, 9), mib=192, partitions=1024), [], True
 
     def work(client):
         keys = [f"k{random.randrange(KEYS)}" for _ in range(200)]

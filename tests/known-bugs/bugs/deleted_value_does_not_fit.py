@@ -7,13 +7,13 @@ import itertools
 import time
 
 from harness.checks import judge, now
+from harness.cluster import Cluster
 from harness.protocol import Pinned
 from harness.script import main
-from harness.site import Site
 
 
 def case(lab, control):
-    site = Site(lab, lab.binary, [8] * 3, "--partitions", "1", "--segment-size", "32KiB")
+    site = Cluster(lab, compute=0, mib=8, partitions=1, init_args=["--segment-size", "32KiB"])
     site.start_compute(1)
     client = Pinned(site.compute[0].any_key)
 

@@ -9,25 +9,27 @@ import tarfile
 from pathlib import Path
 
 from harness.checks import check, judge
-from harness.network import free_address, text
+from harness.cluster import Cluster
+from harness.network import text
 from harness.script import main
-from harness.site import Site, wait_listening
 
 FIXTURE = Path(__file__).parents[3] / "crates/tenure/tests/grown/0.2.2.tar.gz"
 KEYS = 1879
 
 
-class Grown(Site):
+class Grown(Cluster):
     def __init__(self, lab):
-        self.lab, self.binary = lab, lab.binary
-        self.tls, self.trust, self.identity, self.compute, self.memory = None, [], [], [], []
         with tarfile.open(FIXTURE) as archive:
             archive.extractall(lab.folder)
-        for number, mib in enumerate([1, 1, 1, 3, 3]):
-            words = ["memory", "--dir", str(lab.folder / f"memory-{number}"), "--size", f"{mib}MiB"]
-            self.memory.append(self.node(words, free_address()))
-            self.memory[-1].start()
-            wait_listening(self.memory[-1])
+        super().__init__(lab, compute=0, memory=5, mib=[1, 1, 1, 3, 3])
+
+    def start_memory(self, mib, listen, words):
+        node = super().start_memory(mib, listen, words, self.lab.folder / f"memory-{len(self.memory)}")
+        node.wait_listening()
+        return node
+
+    def init(self, *_):
+        return "The fixture has a pool."
 
 
 def case(lab, control):
@@ -38,7 +40,7 @@ def case(lab, control):
     lost.kill()
     shutil.rmtree(lab.folder / "memory-4")
     lost.start()
-    wait_listening(lost)
+    lost.wait_listening()
     accepted = pool.attempt("accept-loss", "--member", "4", "--address", text(lost.listen))
     check(accepted.returncode == 0 or "no loss to accept" in accepted.stderr, accepted.stderr)
     left = int(pool.attempt("check").stdout.split(" keys in checkpoints")[0])

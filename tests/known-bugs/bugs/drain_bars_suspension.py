@@ -7,12 +7,12 @@ import sys
 import time
 
 from harness.checks import judge
-from harness.hosts import Hosts
 from harness.script import main
+from harness.tools import Pool
 
 
 def case(lab, control):
-    pool = Hosts(lab, range(1, 6))
+    pool = Pool(lab, range(1, 6))
     if "--alone" in sys.argv:
         pool.live()[0].kill()
     values = pool.fill(3000)

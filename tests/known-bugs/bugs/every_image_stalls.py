@@ -6,13 +6,13 @@ Right: no request waits over 5 s. --control stalls nothing.
 import time
 
 from harness.checks import Crew, judge
+from harness.cluster import Cluster
 from harness.script import main
-from harness.site import Site
 from harness.versions import Versions
 
 
 def case(lab, control):
-    site, shim = Site(lab, lab.binary, [128] * 3, "--partitions", "16"), lab.shim("stall")
+    site, shim = Cluster(lab, compute=0, mib=128, partitions=16), lab.shim("stall")
     for node in site.memory:
         node.kill()
         node.env = {"LD_PRELOAD": shim, "STALL_DIR": str(node.disk), "STALL_FROM": "0", "STALL_TO": "0"}

@@ -7,12 +7,12 @@ Right: the pool serves again, with the fourth node. --control has node 2 up duri
 import time
 
 from harness.checks import judge
-from harness.hosts import Hosts
 from harness.script import main
+from harness.tools import Pool
 
 
 def case(lab, control):
-    pool = Hosts(lab, [1, 2, 3])
+    pool = Pool(lab, [1, 2, 3])
     if not control:
         pool.memory[2].kill()
     pool.grow(4)

@@ -6,14 +6,14 @@ Right: `move-memory` refuses, or every key can still be overwritten. --control m
 import time
 
 from harness.checks import judge
-from harness.hosts import Hosts
 from harness.network import free_address
 from harness.protocol import Connection, Error, owner_in
 from harness.script import main
+from harness.tools import Pool
 
 
 def case(lab, control):
-    pool = Hosts(lab, [1, 1, 1, 2, 2, 2])
+    pool = Pool(lab, [1, 1, 1, 2, 2, 2])
     values = pool.fill(45_000)
     pool.await_safe()
     for node in pool.memory[4:]:

@@ -1,7 +1,7 @@
 """A program checks its server with `ping()` as it starts, and then runs a watched transaction. It uses redis-py in RESP3, with a
 library name of its own and no maintenance notices. So it greets as coredis 6.9.0 does with its defaults.
 
-Right: the transaction commits. --control: there is no `ping()`.
+Right: the transaction commits. --control: the library keeps its own name.
 """
 
 import redis
@@ -16,11 +16,10 @@ def case(lab, control):
     client = redis.Redis(
         *Cluster(lab, compute=1).compute[0].any_key,
         protocol=3,
-        driver_info=redis.DriverInfo(name="dispatch"),
+        driver_info=redis.DriverInfo(name="redis-py" if control else "dispatch"),
         maint_notifications_config=MaintNotificationsConfig(enabled=False),
     )
-    if not control:
-        client.ping()
+    client.ping()
 
     def book(pipeline):
         pipeline.multi()

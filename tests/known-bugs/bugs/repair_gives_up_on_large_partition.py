@@ -7,12 +7,12 @@ import sys
 
 from harness.checks import Crew, judge, now
 from harness.clients import Client
-from harness.hosts import Hosts
 from harness.script import main
+from harness.tools import Pool
 
 
 def case(lab, control):
-    pool = Hosts(lab, [1, 2, 3, 4], mib=256)
+    pool = Pool(lab, [1, 2, 3, 4], mib=256)
     values = pool.fill(16_000, "trip" if control else "{trips}", 10_000)
     for node in pool.memory:
         pool.await_safe(60)

@@ -16,25 +16,26 @@ import urllib.request
 
 from harness.checks import Bug, Crew, check, now
 from harness.clients import Client, named_values
+from harness.cluster import Cluster
 from harness.network import free_address, text
 from harness.protocol import Pinned
 from harness.script import main, unshare
-from harness.site import Site
 
 
-class Pods(Site):
+class Pods(Cluster):
     def __init__(self, lab):
         self.lab, self.hosts, self.names, self.probes = lab, lab.folder / "hosts", {}, {}
         self.hosts.touch()
         lab.run("mount", "--bind", str(self.hosts), "/etc/hosts")
-        super().__init__(lab, lab.binary, [64] * 3, "--partitions", "32")
+        super().__init__(lab, compute=0, mib=64, partitions=32)
 
-    def new_memory(self, mib):
-        folder, (_, port) = self.lab.folder / f"disk-{len(self.memory)}", free_address()
-        self.memory.append(node := self.node(["memory", "--dir", str(folder), "--size", f"{mib}MiB"], ("", port)))
+    def start_memory(self, mib, listen, _):
+        folder = self.lab.folder / f"memory-{len(self.memory)}"
+        node = self.node(["memory", "--dir", str(folder), "--size", f"{mib}MiB"], listen)
         node.command += ["--metrics-listen", ""]
         self.start_pod(node)
         self.publish(node)
+        return node
 
     def start_pod(self, node):
         host = f"127.0.77.{next(self.lab.names)}"
@@ -43,7 +44,7 @@ class Pods(Site):
         node.start()
 
     def publish(self, node):
-        self.names[f"memory-{self.memory.index(node)}.pool.test"] = node.listen[0]
+        self.names[f"{node.disk.name}.pool.test"] = node.listen[0]
         with self.hosts.open("r+") as file:
             file.write("".join(f"{host:16}{name}\n" for name, host in self.names.items()))
 
@@ -52,13 +53,7 @@ class Pods(Site):
         return ",".join(f"memory-{n}.pool.test:{node.listen[1]}" for n, node in enumerate(self.memory))
 
     def add(self):
-        any_key = free_address()
-        node = self.node(
-            ["compute", "--pool", self.pool, "--cache", "8MiB", "--any-key-listen", text(any_key)], free_address()
-        )
-        node.any_key = any_key
-        node.start()
-        self.compute.append(node)
+        self.join(any_key=True)
 
     def is_ready(self, node):
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

@@ -5,33 +5,17 @@ connection. A second later the link recovers.
 Right: the key stays 2. --control leaves out the pause.
 """
 
-import contextlib
 import select
 import signal
-import socket
 import time
 
 from harness.checks import judge
 from harness.cluster import Cluster
-from harness.network import Proxy, free_address
+from harness.network import Network, free_address
 from harness.protocol import Connection
 from harness.script import main
 
 ROUNDS = 5
-
-
-class Network(Proxy):
-    """Has a delay of 2 ms. On loopback, a reset would end the connection at the first reply after the hang-up."""
-
-    @staticmethod
-    def pump(source, sink, _):
-        with contextlib.suppress(OSError):
-            while data := source.recv(1 << 16):
-                time.sleep(0.002)
-                sink.sendall(data)
-            sink.shutdown(socket.SHUT_WR)
-            return
-        source.close()
 
 
 def case(lab, control):

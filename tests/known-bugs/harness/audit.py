@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from harness.checks import judge, now, wait_for
-from harness.network import free_address, text
+from harness.network import text
 
 
 @contextlib.contextmanager
@@ -20,14 +20,6 @@ def audited(lab, nodes, seconds, *flags):
     said = audit.communicate()[0]
     print(said[:6000], flush=True)
     judge(audit.returncode == 0, said.strip().rpartition("\n")[2])
-
-
-def start_gateway(cluster):
-    seeds = ",".join(text(node.address) for node in cluster.compute)
-    gateway = cluster.node(["gateway", "--cluster", seeds], free_address())
-    gateway.start()
-    wait_for(lambda: cluster.ask(gateway, "GET", "key") is None, "the gateway serves")
-    return gateway
 
 
 def disturb(cluster, node, rng):

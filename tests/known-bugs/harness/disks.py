@@ -7,7 +7,7 @@ import time
 
 from harness.checks import check
 from harness.clients import Client, named_values
-from harness.site import Site
+from harness.cluster import Cluster
 
 MIB = 1 << 20
 
@@ -74,13 +74,13 @@ def site_with_own_disk(lab, count, member):
     """A cluster with 3,000 keys, in which one memory node lies on a loop file system that the script may freeze."""
     place = file_system(lab, "ext4", 200)
 
-    class Own(Site):
+    class Own(Cluster):
         def node(self, words, listen):
             if words[0] == "memory" and len(self.memory) == member:
                 words[2] = str(place / "node")
             return super().node(words, listen)
 
-    site = Own(lab, lab.binary, [64] * count, "--partitions", "16")
+    site = Own(lab, compute=0, memory=count, mib=64, partitions=16)
     site.start_compute(2)
     values = named_values("k", 3000, 500)
     Client(site).load(values)

@@ -1,33 +1,17 @@
-"""A cluster with more settings, for faults of its compute nodes."""
+"""A cluster whose compute nodes come and go, and tell a load where they are."""
 
-import itertools
 import json
 
-from harness.checks import wait_for
 from harness.cluster import Cluster
-from harness.network import free_address, text
 
 
 class Fleet(Cluster):
-    def __init__(self, lab, compute=3, memory=3, mib=96, partitions=64, memory_args=(), init_args=(), compute_args=()):
-        self.lab, self.tls, self.trust, self.identity = lab, None, [], []
-        self.compute, self.memory, self.leaving, self.compute_args = [], [], [], list(compute_args)
-        self.seeds = lab.folder / "seeds"
-        for _ in range(memory):
-            self.start_memory(mib, memory_args)
-        self.pool = [node.listen for node in self.memory]
-        self.tool("init", "--partitions", str(partitions), *init_args)
-        for _ in range(compute):
-            self.join()
-        if compute:
-            self.settle()
+    def __init__(self, lab, *settings, **named):
+        self.seeds, self.leaving = lab.folder / "seeds", []
+        super().__init__(lab, *settings, **named)
 
-    def start_memory(self, mib, words=()):
-        folder = self.lab.folder / f"disk-{next(self.lab.names)}"
-        node = self.node(["memory", "--dir", str(folder), "--size", f"{mib}MiB", *words], free_address())
-        node.start()
-        self.memory.append(node)
-        return node
+    def add_founder(self):
+        self.join()
 
     def restart_memory(self, node, words=None):
         """Stops it if it runs, and starts it on the same disk, with other settings if given."""
@@ -36,16 +20,8 @@ class Fleet(Cluster):
             node.command[node.command.index("--size") + 2 :] = words
         node.start()
 
-    def join(self, listen=None, advertise=None, pool=None, words=(), any_key=False):
-        listen = listen or free_address()
-        command = ["compute", "--pool", ",".join(map(text, pool or self.pool)), *self.compute_args, *words]
-        command += [] if "--cache" in command else ["--cache", "8MiB"]
-        command += ["--advertise", text(advertise)] if advertise else []
-        port = free_address() if any_key else ("", 0)
-        node = self.node(command + (["--any-key-listen", text(port)] if any_key else []), listen)
-        node.address, node.any_key = advertise or listen, port
-        node.start()
-        self.compute.append(node)
+    def join(self, *settings, **named):
+        node = super().join(*settings, **named)
         self.publish()
         return node
 
@@ -56,16 +32,7 @@ class Fleet(Cluster):
         new.rename(self.seeds)
 
     def settle(self, seconds=40):
-        threads = int(dict(itertools.pairwise(self.compute_args)).get("--threads", 1))
-
-        def settled():
-            first, *others = [self.slots(node) for node in self.live()]
-            status = self.status()
-            owners = len({address for _, _, address in first})
-            enough = owners == min(len(self.live()) * threads, status["partitions"]["total"])
-            return enough and all(it == first for it in others) and status["ok"] and not status["partitions"]["moving"]
-
-        return wait_for(settled, "every live node has slots, and the same map", seconds)
+        return super().settle(seconds)
 
     def share(self, node, asked=None):
         """How many slots the map gives it."""

@@ -23,7 +23,7 @@ class Islands(Fleet):
     def maroon(self, *addresses):
         """The nodes that listen there reach the pool and each other. They reach no other node, and nobody else them."""
         island = "{" + ",".join(str(port) for _, port in addresses) + "}"
-        pool = "{" + ",".join(str(port) for _, port in self.pool) + "}"
+        pool = "{" + ",".join(str(node.listen[1]) for node in self.memory) + "}"
         rules = [
             f"meta skgid {island} tcp dport {island} accept",
             f"meta skgid {island} tcp sport {island} accept",

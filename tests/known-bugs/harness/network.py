@@ -8,6 +8,7 @@ import os
 import random
 import socket
 import threading
+import time
 from collections.abc import Iterator
 
 from harness.protocol import Address
@@ -92,3 +93,17 @@ class Proxy:
         self.listener.shutdown(socket.SHUT_RDWR)
         self.listener.close()
         self.sever()
+
+
+class Network(Proxy):
+    """Has a delay of 2 ms. On loopback, a reset would end the connection at the first reply after the hang-up."""
+
+    @staticmethod
+    def pump(source: socket.socket, sink: socket.socket, gate: threading.Event) -> None:
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                time.sleep(0.002)
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
+            return
+        source.close()

@@ -9,6 +9,8 @@ from __future__ import annotations
 
 import asyncio
 import collections
+import contextlib
+import io
 import json
 import os
 import random
@@ -17,7 +19,7 @@ import sys
 from pathlib import Path
 
 from harness.checks import now
-from harness.protocol import SLOTS, Error, encode, slot_of
+from harness.protocol import SLOTS, Error, encode, read_reply, slot_of
 
 ANY = object()  # What a key holds before its session has written or read it.
 
@@ -94,33 +96,13 @@ class Link(asyncio.Protocol):
             if not future.done():
                 future.set_result(Error("closed"))
 
-    def parse(self, at):
-        end = self.buffer.index(b"\r\n", at)
-        kind, rest, at = self.buffer[at], self.buffer[at + 1 : end], end + 2
-        if kind in b"+-":
-            return (rest.decode() if kind == 43 else Error(rest.decode())), at
-        number = int(rest)
-        if kind == 58 or number < 0:
-            return (number if kind == 58 else None), at
-        if kind == 36:
-            if len(self.buffer) < at + number + 2:
-                raise ValueError
-            return self.buffer[at : at + number], at + number + 2
-        items = []
-        for _ in range(number):
-            item, at = self.parse(at)
-            items.append(item)
-        return items, at
-
     def data_received(self, data):
         self.buffer, at = self.buffer + data, 0
-        try:
+        with contextlib.suppress(ConnectionError), io.BytesIO(self.buffer) as stream:
             while at < len(self.buffer):
-                reply, at = self.parse(at)
+                reply, at = read_reply(stream), stream.tell()
                 if self.waiting and not (future := self.waiting.popleft()).done():
                     future.set_result(reply)
-        except ValueError:
-            pass
         self.buffer = self.buffer[at:]
 
 

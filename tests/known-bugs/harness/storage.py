@@ -14,8 +14,7 @@ from typing import Any
 from harness.checks import Failure, now, wait_for
 from harness.cluster import Cluster
 from harness.lab import Lab
-from harness.network import free_address, text
-from harness.node import Node, kill_together
+from harness.node import kill_together
 from harness.protocol import Address, Command, Connection, Error, owner_in
 
 
@@ -23,23 +22,12 @@ class Store(Cluster):
     """A cluster whose memory nodes have these sizes in MiB, made by `init` with these flags and no others."""
 
     def __init__(self, lab: Lab, sizes: Sequence[int], flags: Sequence[str] = (), compute: int = 2) -> None:
-        self.lab, self.tls, self.trust, self.identity = lab, None, [], []
-        self.compute, self.memory = [], []
-        for mib in sizes:
-            self.add_disk(mib)
-        self.made = self.tool("init", "--wait", "30s", *flags)
-        for _ in range(compute):
-            self.add()
         self.connections: dict[Address, Connection] = {}
         self.map: Any = []
-        if compute:
-            self.await_ok()
+        super().__init__(lab, compute, len(sizes), sizes, partitions=None, init_args=flags)
 
-    def add_disk(self, mib: int) -> Node:
-        folder = self.lab.folder / f"disk-{next(self.lab.names)}"
-        self.memory.append(self.node(["memory", "--dir", str(folder), "--size", f"{mib}MiB"], free_address()))
-        self.memory[-1].start()
-        return self.memory[-1]
+    def await_founders(self) -> None:
+        self.await_ok()
 
     def restart_with(self, binary: str) -> None:
         """Kills every node, and starts each with that program."""
@@ -50,8 +38,7 @@ class Store(Cluster):
             node.start()
 
     def command(self, *words: str, seconds: float = 90) -> tuple[int, str]:
-        pool = ",".join(text(node.listen) for node in self.memory)
-        done = self.lab.attempt(self.lab.binary, *words, "--pool", pool, seconds=seconds)
+        done = self.attempt(*words, seconds=seconds)
         return done.returncode, (done.stdout + done.stderr).strip()
 
     def report(self) -> Any:

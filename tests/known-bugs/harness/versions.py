@@ -1,4 +1,4 @@
-"""A checked load for a Site."""
+"""A checked load of whole values."""
 
 import random
 

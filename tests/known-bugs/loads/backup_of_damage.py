@@ -6,12 +6,13 @@ import random
 import re
 import subprocess
 
+from harness.backups import read_backup
 from harness.checks import Failure, judge, now, wait_for
 from harness.clients import Client
+from harness.cluster import Cluster
 from harness.disks import MIB
 from harness.network import text
 from harness.script import main
-from harness.site import Site, read_backup
 from harness.verbs import connect
 
 
@@ -20,7 +21,7 @@ def case(lab, control):
     rng = random.Random(int(E("SEED", 1)))
     end = now() + int(E("DURATION", 60))
     stats = collections.Counter()
-    site = Site(lab, lab.binary, [16], "--partitions", "2", "--copies", "1", "--segment-size", "32KiB")
+    site = Cluster(lab, compute=0, memory=1, mib=16, partitions=2, init_args=["--copies=1", "--segment-size=32KiB"])
     site.start_compute(1)
     values = {}
     c = Client(site)

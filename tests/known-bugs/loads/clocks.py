@@ -14,7 +14,6 @@ import uuid
 from collections import Counter
 
 from harness.checks import Crew, judge, now
-from harness.network import free_address
 from harness.protocol import Error, Pinned
 from harness.script import main
 from harness.storage import Store
@@ -26,17 +25,16 @@ SLACK = 0.3
 
 def case(lab, _):
     o = SETTINGS | {name: int(value) for name, value in (word.split("=") for word in sys.argv[2:])}
-    dice, shim, store = random.Random(o["seed"]), lab.shim("clock"), Store.__new__(Store)
-    store.lab, store.tls, store.trust, store.identity, store.compute, store.memory = lab, None, [], [], [], []
+    dice, shim = random.Random(o["seed"]), lab.shim("clock")
+    store = Store(lab, [64] * o["machines"], compute=0)
     folders = [lab.folder / f"machine-{n}" for n in range(o["machines"])]
-    for folder in folders:
+    for node, folder in zip(store.memory, folders):
         folder.mkdir()
         (folder / "boot-id").write_text(f"{uuid.uuid4()}\n")
         (folder / "offset").write_bytes(bytes(8))
-        store.memory.append(store.node(["memory", "--dir", str(folder / "disk"), "--size", "64MiB"], free_address()))
-        store.memory[-1].env = {"LD_PRELOAD": shim, "MACHINE": str(folder)}
-        store.memory[-1].start()
-    store.tool("init", "--wait", "30s")
+        node.kill()
+        node.env = {"LD_PRELOAD": shim, "MACHINE": str(folder)}
+        node.start()
     for node in store.memory:
         store.add(env=node.env | {"TENURE_THREADS": str(o["threads"])})
     store.await_ok()

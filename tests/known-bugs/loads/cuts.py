@@ -22,7 +22,7 @@ def strike(fleet, dice):
         dice.choice(["maroon", "in", "out", "pool", "pool", "join", "leave", "leave", "kill"]),
     )
     port, peers = node.listen[1], ",".join(str(it.listen[1]) for it in nodes)
-    lost = ",".join(str(it[1]) for it in dice.sample(fleet.pool, dice.choice([1, 2])))
+    lost = ",".join(str(it.listen[1]) for it in dice.sample(fleet.memory, dice.choice([1, 2])))
     rules = {
         "in": f"tcp dport {port} drop",
         "out": f"meta skgid {port} tcp dport {{{peers}}} drop",

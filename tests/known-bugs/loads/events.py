@@ -11,7 +11,7 @@ import random
 import sys
 import time
 
-from harness.audit import disturb, start_gateway
+from harness.audit import disturb
 from harness.checks import Crew, expect, judge, now
 from harness.fleet import Fleet
 from harness.protocol import Connection, Error
@@ -23,7 +23,7 @@ WRITE_GRACE, EXPIRY_GRACE = 5, 12
 
 def case(lab, control):
     fleet, rng, counts, wrong = Fleet(lab, partitions=16), random.Random(), collections.Counter(), []
-    gateways, numbers, written, hearings = [start_gateway(fleet) for _ in range(2)], itertools.count(), {}, []
+    gateways, numbers, written, hearings = [fleet.start_gateway() for _ in range(2)], itertools.count(), {}, []
     expect(fleet.ask(gateways[0], "CONFIG", "SET", "notify-keyspace-events", "KEA"), "OK", "CONFIG SET")
 
     def write(connection):
@@ -71,7 +71,9 @@ def case(lab, control):
             if sent > began and heard[key] != events[: max(owed, len(heard[key]))]:
                 wrong.append(f"{who} had {heard[key]} for {key}, {ended - answered:.1f} s after {events}")
     is_right = not wrong and counts["owed"] and not (control and counts["disconnected by a gateway"])
-    return judge(is_right, f"{len(wrong)} wrong: {wrong[:: len(wrong) // 5 + 1]}; {len(hearings)} subscriptions, {dict(counts)}")
+    return judge(
+        is_right, f"{len(wrong)} wrong: {wrong[:: len(wrong) // 5 + 1]}; {len(hearings)} subscriptions, {dict(counts)}"
+    )
 
 
 main(case)

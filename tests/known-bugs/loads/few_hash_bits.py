@@ -8,11 +8,11 @@ import shutil
 import sys
 import time
 
+from harness.backups import read_backup
 from harness.checks import Bug, now
 from harness.network import text
 from harness.protocol import Connection, Error
 from harness.script import main
-from harness.site import read_backup, wait_listening
 from harness.storage import Store, tally, value_of
 from harness.tools import say
 
@@ -72,7 +72,7 @@ def case(lab, _):
             node.kill()
             shutil.rmtree(node.disk)
             node.start()
-            wait_listening(node)
+            node.wait_listening()
             if step == "accept":
                 say(pool.command("accept-loss", "--member", str(number))[1][-200:])
             tool("repair")

@@ -8,11 +8,12 @@ import random
 import shutil
 import sys
 
+from harness.backups import read_backup
 from harness.checks import judge, now
 from harness.clients import Client
+from harness.cluster import Cluster
 from harness.network import text
 from harness.script import main
-from harness.site import Site, read_backup, wait_listening
 from harness.tools import say
 
 MIB = 24
@@ -22,7 +23,7 @@ def case(lab, _):
     seed, seconds = map(int, [*sys.argv[2:], *["1", "60"][len(sys.argv) - 2 :]])
     rng, end, may = random.Random(seed), now() + seconds, {}
     members, segment = rng.choice([3, 3, 4]), rng.choice(["32KiB", "128KiB"])
-    site = Site(lab, lab.binary, [MIB] * members, "--partitions", "4", "--segment-size", segment)
+    site = Cluster(lab, compute=0, memory=members, mib=MIB, partitions=4, init_args=["--segment-size", segment])
     site.start_compute(2)
     client, sizes = Client(site), rng.choice([[1000], [100, 3000], [300] * 60 + [5000, 40000]])
     count = int((members - 1) * MIB * 2**20 * 0.65 / 2 / (sum(sizes) / len(sizes) + 48))
@@ -70,7 +71,7 @@ def case(lab, _):
             spoilt.kill()
             spoilt.replace_disk(old if harm == "old" else None)
             spoilt.start()
-            wait_listening(spoilt)
+            spoilt.wait_listening()
             site.tool("repair")
             site.wait_safe()
         for leftover in (old, spoilt.disk.with_suffix(".lost")):

@@ -7,12 +7,12 @@ import signal
 import subprocess
 import time
 
-from harness.checks import Crew, check, judge, now, wait_for
-from harness.hosts import Hosts
-from harness.network import free_address, text
+from harness.checks import Crew, check, judge, now
+from harness.network import text
 from harness.protocol import Connection
 from harness.script import main
-from harness.tools import say
+from harness.tools import Pool, say
+from harness.valkey import start_valkey
 from loads.operators import RANDOM, SET
 
 WRITES = (
@@ -50,10 +50,7 @@ def contents(address):
 
 
 def case(lab, _):
-    pool, source = Hosts(lab, [1, 2, 3]), free_address()
-    words = ["--bind", source[0], "--port", str(source[1]), "--save", "", "--dir", str(lab.folder)]
-    lab.spawn("valkey-server", *words, stdout=subprocess.DEVNULL)
-    wait_for(lambda: Connection(source).call("PING"), "Valkey starts")
+    pool, source = Pool(lab, [1, 2, 3]), start_valkey(lab)
     writer, log, faults = Connection(source), lab.folder / "import.log", 0
     writer.pipeline([("HSET", f"k{n}", 0, 1, 1, 2) if n % 2 else ("SET", f"k{n}", 1) for n in range(KEYS)])
     with Crew() as crew, log.open("w") as output:

@@ -1,6 +1,6 @@
 """Fills the disk under a running memory node, and then scatters writes. Needs root.
 
-FS is ext4 or xfs. HOW is plain, copy (the directory is copied away and back) or aside (a copy lies beside it).
+It tries ext4 and XFS, with a plain directory, one that was copied away and back, and one with a copy beside it.
 """
 
 import os
@@ -14,9 +14,7 @@ from harness.script import main, unshare
 from harness.verbs import connect, last_words, memory_node
 
 
-def case(lab, control):
-    kind, how = os.environ["FS"], os.environ["HOW"]
-    place = file_system(lab, kind, 900)
+def scatter(lab, place, kind, how):
     node = memory_node(lab, lab.binary, place / "n", 256)
     node.start()
     connect(node)
@@ -53,7 +51,19 @@ def case(lab, control):
         node.kill()
         node.start()
         raise Bug(f"{kind} {how}: after {done} writes: {w}; restart: {bool(connect(node))}")
-    return f"{kind} {how} {done}"
+    node.kill()
+    return done
+
+
+def case(lab, _):
+    done = 0
+    for kind in ("ext4", "xfs"):
+        place = file_system(lab, kind, 1100)
+        for how in ("plain", "copy", "aside"):
+            done += scatter(lab, place, kind, how)
+            for path in place.iterdir():
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+    return f"{done} writes were saved on full disks"
 
 
 unshare("--mount")

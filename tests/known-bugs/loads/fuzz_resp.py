@@ -8,15 +8,14 @@ import collections
 import random
 import re
 import socket
-import subprocess
 import sys
 import time
 
-from harness.checks import Bug, wait_for
+from harness.checks import Bug
 from harness.cluster import Cluster
-from harness.network import free_address
 from harness.protocol import Connection, encode, raw
 from harness.script import main
+from harness.valkey import start_valkey
 
 R = random.Random(int(sys.argv[4]))
 
@@ -249,31 +248,13 @@ def mutated(c, v, end):
     return f"{n} streams, {sum(diffs.values())} differ"
 
 
-def valkey(lab):
-    address = free_address()
-    lab.spawn(
-        "valkey-server",
-        "--bind",
-        address[0],
-        "--port",
-        str(address[1]),
-        "--save",
-        "",
-        "--dir",
-        str(lab.folder),
-        stdout=subprocess.DEVNULL,
-    )
-    wait_for(lambda: Connection(address).call("PING"), "Valkey answers")
-    return address
-
-
 def case(lab, _):
     c = Cluster(lab, compute=0, mib=512)
     for t in (1, 2):
         c.add(env={"TENURE_THREADS": str(t)})
     c.settle()
     end = time.time() + float(sys.argv[3])
-    return commands(c, end) if sys.argv[2] == "commands" else mutated(c, valkey(lab), end)
+    return commands(c, end) if sys.argv[2] == "commands" else mutated(c, start_valkey(lab), end)
 
 
 main(case)

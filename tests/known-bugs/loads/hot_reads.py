@@ -9,7 +9,7 @@ import random
 import sys
 import time
 
-from harness.audit import disturb, start_gateway
+from harness.audit import disturb
 from harness.checks import Crew, judge, now
 from harness.cluster import Cluster
 from harness.protocol import Error, Pinned
@@ -31,7 +31,7 @@ def request(rng):
 
 def case(lab, _):
     cluster, rng, counts, wrong = Cluster(lab, partitions=16), random.Random(), collections.Counter(), []
-    gateway, newest = start_gateway(cluster), collections.Counter()
+    gateway, newest = cluster.start_gateway(), collections.Counter()
 
     def send(client):
         requests, seen = [request(rng) for _ in range(rng.choice([1, 1, 5, 200]))], newest.copy()

@@ -8,7 +8,7 @@ import random
 import sys
 import time
 
-from harness.audit import disturb, start_gateway
+from harness.audit import disturb
 from harness.checks import Crew, judge, now
 from harness.fleet import Fleet
 from harness.protocol import Error, Pinned
@@ -17,7 +17,7 @@ from harness.script import main
 
 def case(lab, _):
     fleet, rng, counts, wrong = Fleet(lab, partitions=16), random.Random(), collections.Counter(), []
-    gateways = [start_gateway(fleet) for _ in range(2)]
+    gateways = [fleet.start_gateway() for _ in range(2)]
 
     def write(name):
         patience, least, version = rng.choice([0.1, 0.25, 1]), collections.defaultdict(int), 0

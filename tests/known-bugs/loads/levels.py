@@ -19,7 +19,7 @@ def case(lab, _):
     later = {NAME: str(int(fleet.tool("migrate").split("level ")[1].split(",")[0]) + 1)}
 
     def tool(*words):
-        command = [lab.binary, *words, "--pool", ",".join(map(text, fleet.pool))]
+        command = [lab.binary, *words, "--pool", fleet.pool]
         return subprocess.run(command, env=later, capture_output=True, text=True, check=False)
 
     nodes = [fleet.join(any_key=True) for _ in range(3)]

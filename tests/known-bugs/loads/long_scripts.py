@@ -10,11 +10,11 @@ import signal
 import sys
 import time
 
-from harness.checks import Crew, judge, now, wait_for
+from harness.checks import Crew, judge, now
 from harness.cluster import Cluster
-from harness.network import free_address
 from harness.protocol import Connection, Error, in_doubt
 from harness.script import main
+from harness.valkey import start_valkey
 
 BALLAST = ["", "local big = string.rep('x', 6e6) ", "local big = {} for i = 1, 210000 do big[i] = {} end "]
 STEPS = [
@@ -65,9 +65,7 @@ def case(lab, _):
     for threads in "12":
         cluster.add(env={"TENURE_THREADS": threads})
     cluster.settle()
-    address, wrong = free_address(), []
-    lab.spawn("valkey-server", "--port", str(address[1]), "--bind", address[0], "--save", "", "--logfile", "/dev/null")
-    wait_for(lambda: Connection(address).call("PING"), "Valkey answers")
+    address, wrong = start_valkey(lab), []
     valkey, tenure = Connection(address, 30), Connection(cluster.compute[0].any_key, 30)
     for text in (ballast + step for ballast in BALLAST for step in STEPS):
         began = now()

@@ -12,10 +12,9 @@ from collections import Counter
 
 from harness.checks import Bug, now
 from harness.clients import Client
-from harness.hosts import Hosts
 from harness.network import text
 from harness.script import main
-from harness.tools import say
+from harness.tools import Pool, say
 from loads.operators import RANDOM, SET, Load, Operator
 
 
@@ -37,13 +36,13 @@ class Losses(Operator):
         self.context = use_tls(lab) if "tls" in SET else None
         self.hosts = [int(host) for host in SET.get("hosts", "1,2,3,4").split(",")]
         self.sleepers, self.snapshots, self.is_single = [], {}, "single" in SET
-        Hosts.__init__(self, lab, self.hosts, int(SET.get("mib", "32")), ["--copies", "1"] * self.is_single)
+        Pool.__init__(self, lab, self.hosts, int(SET.get("mib", "32")), ["--copies", "1"] * self.is_single)
         self.load = Load(self, int(SET.get("keys", "8000")))
         self.load.start()
 
-    def start_compute(self):
+    def start_pair(self):
         self.tls = self.context
-        super().start_compute()
+        super().start_pair()
 
     def client_tool(self, *words):
         for _ in range(5):

@@ -11,7 +11,7 @@ import random
 import sys
 import time
 
-from harness.audit import disturb, start_gateway
+from harness.audit import disturb
 from harness.checks import Crew, judge, now
 from harness.fleet import Fleet
 from harness.protocol import Connection, Error, in_doubt
@@ -20,7 +20,7 @@ from harness.script import main
 
 def case(lab, _):
     fleet, rng, counts, wrong = Fleet(lab, partitions=16), random.Random(), collections.Counter(), []
-    gateways, numbers = [start_gateway(fleet) for _ in range(2)], itertools.count()
+    gateways, numbers = [fleet.start_gateway() for _ in range(2)], itertools.count()
     pushed, popped, published, hearings = {}, collections.Counter(), collections.defaultdict(set), []
 
     def connect(database=0):
@@ -37,7 +37,9 @@ def case(lab, _):
             pushed[number] = now()
 
     def pop(connection, queue):
-        reply = connection.call(*rng.choice([("BLPOP", queue, 8), ("BLMOVE", queue, f"{{{queue}}}", "LEFT", "LEFT", 8)]))
+        reply = connection.call(
+            *rng.choice([("BLPOP", queue, 8), ("BLMOVE", queue, f"{{{queue}}}", "LEFT", "LEFT", 8)])
+        )
         counts["pops in doubt"] += in_doubt(reply)
         if not is_error("pop", reply) and reply:
             popped[number := int(reply[1] if isinstance(reply, list) else reply)] += 1

@@ -1,5 +1,5 @@
 """A loop file system is shut down, losing its unsynced metadata, during a first start or an
-upgrade from OLD_BINARY. The next start must serve what was acknowledged. Needs root."""
+upgrade from OLD_BINARY, if that is set. The next start must serve what was acknowledged. Needs root."""
 
 import collections
 import os
@@ -17,9 +17,10 @@ def case(lab, control):
     stats = collections.Counter()
     for kind in ("ext4", "xfs"):
         place, end = file_system(lab, kind, 400), now() + 30
+        node = memory_node(lab, lab.binary, place / "a/b/n", 32)
         while now() < end:
-            node = memory_node(lab, lab.binary, place / "a/b/n", 32)
-            is_upgrade = random.random() < 0.6
+            node.log.write_text("")
+            is_upgrade = "OLD_BINARY" in os.environ and random.random() < 0.6
             value = None
             if is_upgrade:
                 node.command[0] = os.environ["OLD_BINARY"]

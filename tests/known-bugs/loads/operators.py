@@ -18,10 +18,9 @@ from pathlib import Path
 
 from harness.checks import Bug, Failure, now, wait_for
 from harness.clients import Client, Unknown
-from harness.hosts import Hosts
 from harness.network import free_address, text
 from harness.script import main
-from harness.tools import say
+from harness.tools import Pool, say
 
 SET = dict(word.split("=") for word in sys.argv[2:] if "=" in word)
 RANDOM = random.Random(int(SET.get("seed", "1")))
@@ -94,7 +93,7 @@ def records(path):
     return found
 
 
-class Operator(Hosts):
+class Operator(Pool):
     def __init__(self, lab):
         new, lab.binary = lab.binary, SET.get("old", lab.binary)
         self.hosts = [int(host) for host in SET.get("hosts", "1,2,3,4").split(",")]
@@ -115,7 +114,7 @@ class Operator(Hosts):
                 node.command[0] = new
                 self.boot(node)
             self.roughly("migrate", "--copies", 2, kills=False)
-            self.start_compute()
+            self.start_pair()
             self.load.is_paused = False
             self.must("repair")
 

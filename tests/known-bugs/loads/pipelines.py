@@ -10,12 +10,12 @@ import random
 import sys
 import time
 
-from harness.audit import disturb, start_gateway
+from harness.audit import disturb
 from harness.checks import Crew, judge, now
 from harness.cluster import Cluster
 from harness.protocol import Connection, Error, encode, in_doubt, refused
 from harness.script import main
-from loads.standby import start_valkeys
+from harness.valkey import start_valkeys
 
 PLAIN = ["GET K"] * 12 + ["SET K V"] * 8
 OTHERS = (
@@ -33,9 +33,17 @@ def pipeline(rng, name, spans_slots):
     tags, kinds = [rng.randrange(rng.choice([3, 600])) for _ in range(rng.choice([1, 3, 60]))], rng.choice([[], OTHERS])
     for _ in range(rng.choice([1, 4, 40, 300])):
         tag, length = rng.choice(tags), rng.choice([1, 3, 30] * 30 + [250] * 10 + [6000] * (rng.random() < 0.1))
-        draws = {"K": lambda tag=tag: f"{{{tag}}}{name}:{rng.randrange(3)}", "V": lambda n=length: str(rng.randrange(9999)) * n}
+        draws = {
+            "K": lambda tag=tag: f"{{{tag}}}{name}:{rng.randrange(3)}",
+            "V": lambda n=length: str(rng.randrange(9999)) * n,
+        }
         line = [draws[word]() if word in draws else word for word in rng.choice(PLAIN + kinds).split()]
-        ways = [[("EVAL", SCRIPT, 1, f"{{{tag}}}", *line)], [("MULTI",), line, ("EXEC",)], [("PING",), line], [("GET",), line]]
+        ways = [
+            [("EVAL", SCRIPT, 1, f"{{{tag}}}", *line)],
+            [("MULTI",), line, ("EXEC",)],
+            [("PING",), line],
+            [("GET",), line],
+        ]
         ways += [[(rng.choice(["MGET", "DEL"]), "absent", line[1])], [("SELECT", rng.choice([0, 0, 3]))]] * spans_slots
         yield from rng.choice(ways) if kinds and rng.random() < 0.2 else [line]
 
@@ -43,21 +51,28 @@ def pipeline(rng, name, spans_slots):
 def pipeline_on_large_collections(rng, name, _):
     draws = {"N": (20_000, 1), "F": (60, 1), "MANY": (20_000, 400)}
     for line in rng.choices(LARGE, k=rng.choice([1, 30])):
-        words = [rng.sample(range(draws[word][0]), draws[word][1]) if word in draws else [word] for word in line.split()]
+        words = [
+            rng.sample(range(draws[word][0]), draws[word][1]) if word in draws else [word] for word in line.split()
+        ]
         command, key, *rest = itertools.chain(*words)
         yield command, f"{key}{name}", *rest
 
 
 def gist(reply):
-    return list(map(gist, reply)) if isinstance(reply, list) else reply.split()[0] if isinstance(reply, Error) else reply
+    return (
+        list(map(gist, reply)) if isinstance(reply, list) else reply.split()[0] if isinstance(reply, Error) else reply
+    )
 
 
 def case(lab, control):
-    seconds, cache = [*(words := [word for word in sys.argv[2:] if word != "--control"]), *["40", "128KiB"][len(words) :]]
+    seconds, cache = [
+        *(words := [word for word in sys.argv[2:] if word != "--control"]),
+        *["40", "128KiB"][len(words) :],
+    ]
     cluster, rng, counts, wrong = Cluster(lab, compute=0, partitions=8), random.Random(), collections.Counter(), []
     steady, *others = [cluster.add(cache=cache) for _ in range(1 if control else 3)]
     cluster.settle()
-    gateway, [valkey], names = start_gateway(cluster), start_valkeys(lab, 1), itertools.count()
+    gateway, [valkey], names = cluster.start_gateway(), start_valkeys(lab, 1), itertools.count()
 
     def converse(address):
         """Until a refusal or a doubt, after which the two may differ."""
@@ -74,7 +89,9 @@ def case(lab, control):
                     if refused(reply) or in_doubt(reply):
                         return counts.update([reply[:40]])
                     if gist(reply) != gist(wanted[at]):
-                        return wrong.append(f"{address}: {lines[at]!r:.150} gave {reply!r:.150}, not {wanted[at]!r:.60}")
+                        return wrong.append(
+                            f"{address}: {lines[at]!r:.150} gave {reply!r:.150}, not {wanted[at]!r:.60}"
+                        )
                 counts["same"] += len(lines)
 
     with Crew() as crew:

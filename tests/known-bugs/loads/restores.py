@@ -5,14 +5,15 @@ app (scan lists keys meanwhile; write deletes or replaces each key that it sees 
 """
 
 import signal
-import subprocess
 import time
 
+from harness.backups import read_backup
 from harness.checks import Crew, judge, now, wait_for
+from harness.cluster import Cluster
 from harness.network import free_address, text
 from harness.protocol import Connection, Error, Pinned
 from harness.script import main
-from harness.site import Site, read_backup
+from harness.valkey import start_valkey
 from loads.operators import RANDOM, SET
 
 KEYS, APP = int(SET.get("keys", "30000")), SET.get("app")
@@ -76,7 +77,7 @@ def strike(site, fault):
 
 
 def case(lab, _):
-    site, source = Site(lab, lab.binary, [192] * 3, "--partitions", "16"), free_address()
+    site, source = Cluster(lab, compute=0, mib=192, partitions=16), start_valkey(lab)
     [add(site) for _ in range(3)]
     site.start_compute(0)
     first, path, log = site.compute[0], lab.folder / "backup", lab.folder / "tool.log"
@@ -87,9 +88,6 @@ def case(lab, _):
         lab.run(lab.binary, "backup", str(path), *seed)
         return {key: rest for key, *rest in read_backup(path)}
 
-    words = ["--bind", source[0], "--port", str(source[1]), "--save", "", "--dir", str(lab.folder)]
-    lab.spawn("valkey-server", *words, stdout=subprocess.DEVNULL)
-    wait_for(lambda: Connection(source).call("PING"), "Valkey starts")
     send(source, writes("new", 1))
     send(first.any_key, writes("new", 1))
     saved, deadline, runs, bad = contents(path), now() + int(SET.get("seconds", "60")), 0, []

@@ -8,7 +8,7 @@ import signal
 import sys
 import time
 
-from harness.audit import audited, disturb, start_gateway
+from harness.audit import audited, disturb
 from harness.checks import Crew, judge, wait_for
 from harness.fleet import Fleet
 from harness.network import text
@@ -26,7 +26,7 @@ def case(lab, _):
     for zone in "abc":
         fleet.join(words=["--zone", zone, "--cache", "64KiB"])
     fleet.settle()
-    flags = ["--gateways", text(start_gateway(fleet).address), "--collections", "--sentries", "32", "--pause", "10ms"]
+    flags = ["--gateways", text(fleet.start_gateway().address), "--collections", "--sentries", "32", "--pause", "10ms"]
     with audited(lab, fleet.compute, int([*sys.argv, 60][2]), *flags) as has_time:
         while has_time():
             slow, stop = rng.choice(fleet.compute + fleet.memory), rng.choice([0.01, 0.03, 0.05, 0.1])

@@ -13,14 +13,14 @@ import threading
 import time
 
 from harness.checks import Crew
+from harness.cluster import Cluster
 from harness.disks import MIB
 from harness.script import main
-from harness.site import Site
 from harness.versions import Versions
 
 
 def case(lab, control):
-    site = Site(lab, lab.binary, [128] * int(os.environ.get("N", 3)), "--partitions", "64")
+    site = Cluster(lab, compute=0, memory=int(os.environ.get("N", 3)), mib=128)
     shim = lab.shim("stall")
     power = lab.shim("power")
     for m in site.memory:

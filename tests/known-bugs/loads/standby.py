@@ -5,16 +5,16 @@ Then it cuts over, and compares all keys. The destination may instead be a clust
 
 import random
 import signal
-import subprocess
 import sys
 import time
 
-from harness.audit import disturb, start_gateway
-from harness.checks import Crew, judge, now, wait_for
+from harness.audit import disturb
+from harness.checks import Crew, judge, now
 from harness.fleet import Fleet
-from harness.network import free_address, text
+from harness.network import text
 from harness.protocol import Connection, Error, moved_to
 from harness.script import main
+from harness.valkey import start_valkeys
 from loads.follow import WRITES
 
 MORE_WRITES = (
@@ -24,7 +24,11 @@ MORE_WRITES = (
     "XAUTOCLAIM K F V 0 0|XGROUP SETID K F 0|EVAL S 1 K K V"
 ).split("|")
 LARGE = "for n = 1, 4000 do redis.call(ARGV[1], KEYS[1], n, string.rep('x', 40) .. n) end"
-READS = {"string": ["GET K"], "hash": ["HGETALL K", "HPEXPIRETIME K FIELDS 3 0 1 2"], "zset": ["ZRANGE K 0 -1 WITHSCORES"]}
+READS = {
+    "string": ["GET K"],
+    "hash": ["HGETALL K", "HPEXPIRETIME K FIELDS 3 0 1 2"],
+    "zset": ["ZRANGE K 0 -1 WITHSCORES"],
+}
 READS |= {"set": ["SMEMBERS K"], "list": ["LRANGE K 0 -1"], "none": []}
 READS |= {"stream": ["XRANGE K - +", "XINFO GROUPS K", "XPENDING K 0", "XPENDING K 1", "XPENDING K 2"]}
 TAGS, NAMES = 500, 4
@@ -60,24 +64,11 @@ def contents(addresses, database):
     return found
 
 
-def start_valkeys(lab, count):
-    addresses = [free_address() for _ in range(count)]
-    for host, port in addresses:
-        words = ["--bind", host, "--port", str(port), "--save", "", "--dir", str(lab.folder)]
-        clustered = f"--cluster-enabled yes --cluster-config-file {port}.conf --cluster-port {port + 1}".split()
-        lab.spawn("valkey-server", *words, *clustered * (count > 1), stdout=subprocess.DEVNULL)
-        wait_for(lambda address=(host, port): Connection(address).call("PING"), "Valkey starts")
-    if count > 1:
-        lab.run("valkey-cli", "--cluster", "create", *map(text, addresses), "--cluster-yes")
-        wait_for(lambda: all(b"state:ok" in Connection(it).call("CLUSTER", "INFO") for it in addresses), "Valkey serves")
-    return addresses
-
-
 def case(lab, _):
     fleet, rng, log, writes, faults = Fleet(lab, partitions=16), random.Random(), lab.folder / "export.log", [], 0
-    gateway, databases = start_gateway(fleet), [0] if "cluster" in sys.argv else [0, 2]
+    gateway, databases = fleet.start_gateway(), [0] if "cluster" in sys.argv else [0, 2]
     if "tenure" in sys.argv:
-        destination = [start_gateway(Fleet(lab, compute=2, partitions=8)).address]
+        destination = [Fleet(lab, compute=2, partitions=8).start_gateway().address]
     else:
         destination = start_valkeys(lab, 3 if "cluster" in sys.argv else 1)
     with Crew() as crew, log.open("w") as output:
@@ -98,7 +89,9 @@ def case(lab, _):
         ours, theirs = ours | contents([gateway.address], database), theirs | contents(destination, database)
     wrong = [f"{key}: {ours[key]!r:.500} became {theirs[key]!r:.500}" for key in ours if ours[key] != theirs[key]]
     applied = sum(not isinstance(reply, Error) for reply in writes)
-    return judge(not wrong, f"after {applied} writes and {faults} faults, {len(wrong)} of {len(ours)} keys differ {wrong[:4]}")
+    return judge(
+        not wrong, f"after {applied} writes and {faults} faults, {len(wrong)} of {len(ours)} keys differ {wrong[:4]}"
+    )
 
 
 if __name__ == "__main__":

@@ -10,14 +10,13 @@ import sys
 import time
 
 from harness.checks import Bug, Failure, wait_for
-from harness.hosts import Hosts
 from harness.network import free_address, text
 from harness.script import main
-from harness.tools import say
+from harness.tools import Pool, say
 from loads.operators import RANDOM, SET, Load
 
 
-class Steps(Hosts):
+class Steps(Pool):
     def __init__(self, lab):
         self.new, lab.binary = lab.binary, SET.get("old", lab.binary)
         zones = ["--zones", SET["zones"]] if "zones" in SET else []

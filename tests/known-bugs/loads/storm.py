@@ -6,6 +6,7 @@ broken, and then keeps the logs under TMPDIR. Useful settings:
 
     a hot key with relays   flood=16 compute=5 clients=10 depth=8 groups=300 large=20000 hash_bits=0 pause=5ms
                             partitions=16 mib=64 compute_faults=kill,freeze,leave,cut,part
+    a crowded relay         those, with compute=7 flood_depth=1500 crowd=4, which gives one address four more heavy clients
     power cuts              memory_faults=blackout compute_at_once=0
     bad links               memory_faults=slow,narrow,lossy,mtu long=10
     only planned events     gentle=1
@@ -494,6 +495,7 @@ def main() -> int:
         more_long=0,
         flood=0,
         flood_depth=300,
+        crowd=0,
     )
     for name, value in given.items():
         o[name] = value if isinstance(o[name], str) else json.loads(value)
@@ -538,7 +540,7 @@ def main() -> int:
                     w.hub,
                     load,
                     f"-dir={folder}",
-                    f"-sources={','.join(SOURCES)}",
+                    f"-sources={','.join(SOURCES[:1] * o['crowd'] + SOURCES)}",
                     f"-seconds={o['seconds'] + 200}",
                     *flags,
                 ],

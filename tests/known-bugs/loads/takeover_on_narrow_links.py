@@ -4,23 +4,20 @@ BANDWIDTH, PARTITIONS and KEYS change the settings.
 """
 
 import os
-import socket
 import time
 
 from harness.checks import Bug, now
 from harness.fleet import Fleet
-from harness.protocol import encode, slot_of
+from harness.protocol import Connection, Error, slot_of
 from harness.script import main
 
 PARTITIONS, KEYS = int(os.environ.get("PARTITIONS", 1024)), int(os.environ.get("KEYS", 100_000))
 
 
 def pipeline(node, commands):
-    """Returns the commands that were refused. Each reply must be one line."""
-    with socket.create_connection(node.any_key, 20) as link:
-        link.sendall(encode(commands))
-        replies = link.makefile("rb")
-        return [command for command in commands if replies.readline()[:1] not in (b"+", b":")]
+    """Returns the commands that were refused."""
+    with Connection(node.any_key, 20) as link:
+        return [command for command, reply in zip(commands, link.pipeline(commands)) if isinstance(reply, Error)]
 
 
 def case(lab, control):

@@ -8,12 +8,13 @@ import random
 import subprocess
 import time
 
+from harness.backups import read_backup
 from harness.checks import Bug, Crew, now
+from harness.cluster import Cluster
 from harness.disks import lose_cache
 from harness.network import text
 from harness.node import kill_together
 from harness.script import main
-from harness.site import Site, read_backup
 from harness.verbs import connect, last_words
 from harness.versions import Versions
 
@@ -23,7 +24,8 @@ def case(lab, control):
     rng = random.Random(int(E("SEED", 1)))
     end = now() + int(E("DURATION", 80))
     old = E("OLD_BINARY")
-    site = Site(lab, old or lab.binary, [64] * int(E("N", 3)), "--partitions", "32", *E("INIT", "").split())
+    new, lab.binary = lab.binary, old or lab.binary
+    site = Cluster(lab, compute=0, memory=int(E("N", 3)), mib=64, partitions=32, init_args=E("INIT", "").split())
     shim = lab.shim("power")
     stats = collections.Counter()
 
@@ -59,7 +61,7 @@ def case(lab, control):
         if old:
             time.sleep(4)
             cut(site.memory, True)
-            site.binary = lab.binary
+            lab.binary = new
             for m in site.memory:
                 m.command[0] = lab.binary
                 bumpy_start(m)

@@ -15,11 +15,10 @@ from harness.script import main
 
 
 class Hidden(Cluster):
-    def tool(self, *words):
-        if words[0] != "init":
-            return super().tool(*words)
+    def init(self, *words):
         proxies = [self.lab.proxy(node.listen) for node in self.memory]
-        said = self.lab.run(self.lab.binary, *words, "--pool", ",".join(text(proxy.address) for proxy in proxies))
+        pool = ",".join(text(proxy.address) for proxy in proxies)
+        said = self.lab.run(self.lab.binary, "init", *words, "--pool", pool)
         for proxy in proxies:
             proxy.target = NOWHERE
         return said

@@ -8,17 +8,16 @@ import signal
 import sys
 import time
 
+from harness.backups import read_backup
 from harness.checks import Bug, check
 from harness.clients import Client
-from harness.hosts import Hosts
 from harness.network import free_address, text
 from harness.script import main
-from harness.site import read_backup
-from harness.tools import say
+from harness.tools import Pool, say
 from loads.operators import RANDOM, SET
 
 
-class Upgrade(Hosts):
+class Upgrade(Pool):
     def __init__(self, lab):
         self.new, lab.binary = lab.binary, SET["old"]
         zones = ["--zones", SET["zones"]] if "zones" in SET else []

@@ -10,17 +10,13 @@ import time
 from collections import Counter
 
 from harness.checks import Bug, now
-from harness.hosts import Hosts
 from harness.script import main
-from harness.tools import say
+from harness.tools import Pool, say
 from loads.operators import RANDOM, SET
 from loads.outages import Batches
 
 
-class Few(Hosts):
-    def tool(self, *words):
-        return super().tool(*(("init", "--partitions", SET.get("partitions", "2")) if words[0] == "init" else words))
-
+class Few(Pool):
     def settle(self):
         self.await_safe()
 
@@ -58,7 +54,8 @@ class Few(Hosts):
 
 
 def case(lab, _):
-    pool = Few(lab, range(1, int(SET.get("nodes", "6")) + 1), int(SET.get("mib", "16")))
+    hosts = range(1, int(SET.get("nodes", "6")) + 1)
+    pool = Few(lab, hosts, int(SET.get("mib", "16")), partitions=int(SET.get("partitions", "2")))
     load, deadline, seen = (
         Batches(pool, int(SET.get("keys", "18000"))),
         now() + int(SET.get("seconds", "60")),

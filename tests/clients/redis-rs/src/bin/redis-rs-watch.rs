@@ -1,19 +1,23 @@
-//! One watched update by redis-rs, for check_watches.py. Usage: redis-rs-watch cluster|single HOST:PORT
+//! One watched update by redis-rs, for check_watches.py. Usage: redis-rs-watch cluster|single HOST:PORT [NAME]
 
 use std::error::Error;
 
 use redis::aio::ConnectionLike;
 use redis::cluster::ClusterClient;
-use redis::{Client, RedisResult};
+use redis::{Client, IntoConnectionInfo, RedisResult};
 
 #[tokio::main(worker_threads = 1)]
 async fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().collect();
-    let url = format!("redis://{}", arguments[2]);
+    let mut server = format!("redis://{}", arguments[2]).into_connection_info()?;
+    if let Some(name) = arguments.get(3) {
+        let settings = server.redis_settings().clone().set_lib_name(name, "1");
+        server = server.set_redis_settings(settings);
+    }
     if arguments[1] == "cluster" {
-        serve(async || ClusterClient::new([url.as_str()])?.get_async_connection().await).await
+        serve(async || ClusterClient::new([server.clone()])?.get_async_connection().await).await
     } else {
-        serve(async || Client::open(url.as_str())?.get_multiplexed_async_connection().await).await
+        serve(async || Client::open(server.clone())?.get_multiplexed_async_connection().await).await
     }
 }
 

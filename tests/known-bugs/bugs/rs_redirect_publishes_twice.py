@@ -1,0 +1,32 @@
+"""A client does as redis-rs's asynchronous cluster client does: it sends a whole pipeline again if any reply is MOVED.
+The pipeline is SET and PUBLISH, and goes first to a node that lacks the key's slot.
+
+Right: a subscriber hears the message once. --control: it goes to the owner.
+"""
+
+from harness.checks import Bug
+from harness.cluster import Cluster
+from harness.protocol import Connection, Error
+from harness.script import main
+
+
+def case(lab, control):
+    cluster = Cluster(lab, compute=2, mib=48, partitions=8)
+    owner = cluster.owner("trip")
+    other = next(node for node in cluster.compute if node is not owner)
+    subscriber = Connection(owner.listen)
+    subscriber.call("SUBSCRIBE", "trip")
+    for node in [owner] if control else [other, owner]:
+        client = Connection(node.listen)
+        client.call("CLIENT", "SETINFO", "LIB-NAME", "redis-rs")
+        replies = client.pipeline([("SET", "trip", 1), ("PUBLISH", "trip", "changed")])
+        if not any(isinstance(reply, Error) for reply in replies):
+            break
+    client.call("PUBLISH", "trip", "end")
+    heard = list(iter(lambda: subscriber.read()[2], b"end"))
+    if len(heard) != 1:
+        raise Bug(f"the subscriber heard {heard}")
+    return "the subscriber heard it once"
+
+
+main(case)
