@@ -4,7 +4,7 @@ Why Tenure is built as it is. Each file takes one decision: the problem, the opt
 Its figures are of the commits that it names; [docs/](../docs) has the present ones. The sides that lost are patches in
 [experiments/](../experiments), and each begins with the commit that it applies to.
 
-[bugs/](bugs) has a file for each bug found since release 0.3.0: how it was found, its cause, and its fix or what is known of one.
+[bugs/](bugs/README.md) has an index and a file for each bug found since release 0.3.0: how it was found, its cause, and its fix or what is known of one.
 
 ## The design
 
@@ -27,6 +27,7 @@ Read these first, in order.
 |---|---|
 | [memory-image](memory-image.md) | Where a memory node keeps its array, and how it writes it back |
 | [writing-once](writing-once.md) | How a memory node commits, and how often a byte reaches the disk |
+| [erasing-a-disk](erasing-a-disk.md) | When a node that was given up may erase its disk |
 | [init](init.md) | An `init` that can be raced or repeated |
 | [homes](homes.md) | Which memory node is a partition's home |
 | [segments-and-checkpoints](segments-and-checkpoints.md) | Segment size and checkpoint interval |
@@ -102,6 +103,10 @@ Read these first, in order.
 | [whom-a-connection-reaches](whom-a-connection-reaches.md) | Proving pool and node, two nodes under one address, and sharing out descriptors |
 | [scale](scale.md) | What 400 million keys and 1,000 nodes needed |
 | [separate-machines](separate-machines.md) | Why Valkey is ahead on separate machines |
+| [losing-a-zone-at-the-peak](losing-a-zone-at-the-peak.md) | The evening at full size, with a zone lost |
+| [flat-syncs](flat-syncs.md) | What the disk costs a request's tail |
+| [widest-gaps](widest-gaps.md) | CPU a request beside Valkey, for each kind of request |
+| [figures-of-0.4.0](figures-of-0.4.0.md) | The release's runs, and how far hosts move them |
 | [limits-of-the-fleet](limits-of-the-fleet.md) | What limits twelve nodes on one machine |
 | [standing-still](standing-still.md) | When partitions move |
 | [receivers-set-the-pace](receivers-set-the-pace.md) | Who starts a move, and stopping for one commit |
@@ -136,6 +141,7 @@ Read these first, in order.
 | [nodes-that-fail-together](nodes-that-fail-together.md) | Nodes that fail together |
 | [waiting-and-publishing](waiting-and-publishing.md) | Waiting, publishing, and what else applications need |
 | [users](users.md) | Users and their rights |
+| [bullmq-rate](bullmq-rate.md) | Why BullMQ is slower than on Valkey |
 
 ## Testing
 
@@ -143,6 +149,7 @@ Read these first, in order.
 |---|---|
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Throughput before and after the fixes in bugs/ |
 | [changed-tests](changed-tests.md) | Which changed tests were looser, and how each was restored |
+| [test-code](test-code.md) | Which harnesses and clients were merged |
 | [steady-tests](steady-tests.md) | Why tests failed now and then, and how many run at once, on what |
 | [simulation](simulation.md) | How the simulator is built, and every bug that it found |
 | [outside-check](outside-check.md) | Checking the promises with no code in common, and each run's results |

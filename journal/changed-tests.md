@@ -166,7 +166,7 @@ A model that wrote none of these changes compared them with their forms at that 
 
 | Test | Verdict |
 |---|---|
-| The rotation under overload | **Looser, and the first form fails** since [B191](bugs/B191-deferral-starves-pipelines.md)'s fix. It settles for 20 s, not 10, and its clients drop what exceeds 2 s of sending. In the first form 20% to 74% of the capacity is prompt, and all five cases miss their 70% or 80%. That form is back, expected to panic. Its check of recovery is back too, and passes. |
+| The rotation under overload | **Looser, and the first form fails** since [B191](bugs/B191-deferral-starves-pipelines.md)'s fix. It settles for 20 s, not 10, and its clients drop what exceeds 2 s of sending. In the first form 20% to 74% of the capacity is prompt, and all five cases miss their 70% or 80%. That form is back, and [now passes](overload.md#a-backlog-that-grows). Its check of recovery is back too, and passes. |
 | The rotation's windows of 5,000 | It was looser: 3 rounds, not 1.5, and only after 10 s. **Restored** for the first 3 s. Later they wait 7 rounds while being deferred, which no test bounds, and then 2.1. |
 | The drill `behind-a-gateway` | It was looser: 12 s, not 8, also with no freeze. **Restored.** The freeze has its own drill, `starved-gateway`. |
 | `gateway/faults`, two tries; `bursts`, a sender that stalls | Their workloads had been replaced: `INCR` by `SET`, and one stall by two. **Restored:** each runs both. |
@@ -178,3 +178,22 @@ A model that wrote none of these changes compared them with their forms at that 
 
 It also read the new `unsafe` code, without Miri, and found nothing unsound: `Recycled`, the roll, scattered I/O and the image's excerpts. A panic only leaks a recycled block.
 If placing is cancelled, an excerpt outlives its placement. That is sound only because `serve_monitored` then drops the disk, which joins its threads, before another task can change the array.
+
+## Changes since `65813d0e`
+
+Models that wrote none of these changes judged them, unless a row says otherwise.
+
+| Test | Verdict |
+|---|---|
+| `insist`, in `data` and `serving::scanning`; one loop of `serving::forwarding` | As strict. The old forms were wrong: they repeated a refused command on a connection that is then closed. That is why `a_full_pool_takes_removals_from_all_over_a_set` failed now and then. |
+| A failed `WATCH`; node-redis in `check_watches.py` | Stricter. The old forms asserted B203 and B237. |
+| Libraries with unknown names, in `serving::libraries` | **Changed, with the rule** (S70): they may no longer watch. B151's script was deleted, and is back. |
+| An imported hash's kind, in `data::paging` | The old expectation was obsolete. An added `PERSIST` made it slightly weaker. |
+| `gateway::trust` | At least as strict. The old form required the close behind B245. |
+| The comparison of rules with Valkey's | The old form asserted B244. The new one no longer compares the denial's text for four commands. |
+| The drill of standing orders | A stricter assertion, over fewer pairs of nodes. |
+| An old hash's conversion; receipts of long replies; workers beside a copy | As strict, or stricter. The old forms required B281, B201 and B211. |
+| A distant memory node's check | As strict. The old form raced. |
+| The tests of `export --resume` | Gone with the feature. None shows yet that an unanswered write ends an export. |
+| `dozens_of_removals…`, which is new | Its bound was eased once. It is now stricter in three cases, and **looser** in steps of two: 1 MiB, not 480 KiB. |
+| `a_time_out_with_the_key_out_of_reach_is_no_null`, which is new | It blocks in `XREAD`, not `BLPOP`. In 1 run of 20 the pop got `UNKNOWN`, which is right for a try that the kill meets. |

@@ -19,6 +19,8 @@ Half or more of the entries are read only to learn that a cell is crowded. Two r
 
 A longitude of exactly 180 needs a 27th bit, so the search begins one level above the world.
 
+A million commands with new seeds found searches that Valkey 9.1 answers otherwise, and it is Valkey that is wrong. From -152.795, 79.912 it finds a member at 175, 82 within 1,100 km, but not within 1,131, which takes in the pole.
+
 ## Lists
 
 An element is filed under a number, so that a push reads nothing. For `LINSERT`, keys of growing length would have needed no renumbering, but 10,000 insertions at one point make keys of over a kilobyte.
@@ -47,3 +49,38 @@ that make a cut-over copy all keys would have made every such cut-over long, so 
 Apart from those, 1.1 million commands of each of nine families agreed, on collections with tiny pages that went missing at random.
 
 The comparison of lists first took 38 s, and I blamed the large lists. It was `BLPOP` with a time-out of 1 ms, which Valkey serves on a timer of 100 ms. With a faster timer it takes 3 s.
+
+## Each command beside Valkey
+
+Microseconds of the serving process's CPU for a pipelined command, in Tenure / in durable Valkey 9.1, from one run of `scripts/time-types.py` on a busy AMD EPYC.
+
+| Members | 10 | 10,000 | 1,000,000 |
+|---|---|---|---|
+| `ZSCORE` | 1.7 / 1.3 | 3.5 / 1.2 | 6.2 / 1.9 |
+| `ZRANK` | 1.5 / 1.3 | 9.6 / 1.5 | 17.1 / 3.3 |
+| `ZRANGE` | 2.9 / 2.5 | 10.8 / 3.8 | 14.5 / 5.9 |
+| `ZADD` | 3.8 / 2.9 | 9.4 / 3.9 | 15.4 / 6.9 |
+| `GEOSEARCH` | 4.5 / 4.4 | 26.3 / 9.7 | 38.0 / 716.5 |
+| `SISMEMBER` | 1.2 / 0.7 | 2.2 / 0.9 | 7.5 / 1.6 |
+| `SRANDMEMBER` | 1.7 / 0.8 | 6.2 / 2.1 | 27.1 / 5.3 |
+| `SREM`, `SADD` | 2.1 / 1.3 | 2.7 / 1.5 | 7.3 / 3.4 |
+| `HGET` | 1.2 / 0.9 | 4.1 / 1.3 | 7.5 / 1.9 |
+| `HSET` | 2.1 / 2.3 | 9.1 / 2.1 | 16.1 / 4.3 |
+| `LRANGE` | 3.4 / 2.2 | 8.3 / 2.3 | 8.7 / 2.1 |
+| `LINDEX` | 2.7 / 1.3 | 9.9 / 2.3 | 10.1 / 8.1 |
+| `RPUSH`, `LPOP` | 3.9 / 2.3 | 8.0 / 2.4 | 8.5 / 2.3 |
+| `XREVRANGE` | 6.5 / 8.9 | 9.4 / 9.1 | 8.3 / 8.5 |
+| `XADD` | 4.7 / 10.7 | 12.3 / 11.5 | 11.5 / 10.7 |
+
+## Finding a page once
+
+At 65813d0e the worst ratios to Valkey's CPU were 4.9 for `SRANDMEMBER` of a million, 4.3 for `ZRANK`, 4.2 for `HGET` of a million and 3.8 for `LINDEX` of 10,000. A third of `LINDEX` was finding pages in the cache,
+since the member of a rank takes several descents of one path. `experiments/remembered-pages.patch` gives two commands the memo that a search has. Three alternating runs, debug profile, busy cores; the later build had other changes too:
+
+| | Pages found | µs before | After |
+|---|---|---|---|
+| `LINDEX` of 10,000 | 31, then 10 | 8.1, 7.2, 8.2 | 5.8, 5.6, 5.4 |
+| `SRANDMEMBER` of 300,000 | 42, then 13 | 19.4, 16.1, 18.1 | 14.7, 12.2, 14.4 |
+| `SRANDMEMBER` of 10 | 1 | 3.1, 1.9, 1.9 | 2.1, 2.1, 2.6 |
+
+The patch also makes the memo only at its first use, which came after those runs. It passes the comparison with Valkey, and was too late for 0.4.0.

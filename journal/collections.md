@@ -152,3 +152,43 @@ In a real cluster, an `HSET` of 100 bytes went from 1,148 bytes sent to 781, and
 
 At 10,000 members the worst ratios to Valkey's CPU went from 9.4 to 6.4 for `ZRANK`, 8.5 to 3.6 for `LRANGE`, 6.2 to 3.0 for `SRANDMEMBER`, and 5.9 to 3.3 for a queue. That is one run each, and the machine was busier
 during the second, in which Valkey took up to half as long again. So only the last three are clear gains. A rank still reads every run on its path.
+
+## Removing a long range
+
+Each member of a range got a removal of its own, so `XTRIM` of half a million entries was over a command's budget. A stream that nobody had trimmed for a day could be shortened only in steps.
+
+| Option | Verdict |
+|---|---|
+| A larger budget | Removes a few times more, and holds the key for seconds |
+| An entry that removes a range, and waits in the buffers | Every lookup, cursor and rank would have to know it, and the room would come back late. Not built |
+| Cut the tree first, and then apply the command's changes | A command cannot read the pages that it has just written |
+| **Merge every node that the range concerns, and filter its leaves** (T14) | Chosen. It is the merge that there was |
+
+That alone reads all that it removes, since a leaf may name pages of values, and so stops at about 130 MB. One bit in a leaf's link now says that it names none. Counting the collection's pages would have
+needed no bit, but a stream of 300-byte entries has such pages for its first 131,072 and none after.
+
+A sorted set's members are scattered over its other map, so all of that is filtered. That is used from a quarter of the set.
+
+One run each, debug profile, on busy cores:
+
+| | Seconds | Another key's longest wait, ms |
+|---|---|---|
+| `LTRIM` of 1.5 million of 3 million, 100 bytes each | 0.06; refused before | 20 |
+| `XTRIM` of 500,000 of a million, 300 bytes each | 0.29; refused before | 121 |
+| And of 400,000 more, which have no pages of their own | 0.07 | 30 |
+| `ZREMRANGEBYSCORE` of 240,000 of a million, one by one | 1.05 | 58 |
+| And of 410,000 more, by a trim | 0.26 | 17 |
+| `LTRIM` of 300,000 of 1,000 bytes | 0.71 | 301 |
+
+The store cannot pause while it saves a batch, and takes about 1 µs for each page that is deleted. The last row came near to a takeover, so a trim is now refused beyond about 190,000 pages.
+`COPY` stays at a third of the budget, since its pages must be one batch.
+
+## Names as long as a UUID
+
+Among 30,000 members a `GEOADD` sends each copy 886 bytes with names of 12 bytes, and 1,235 with 36. About 110 of those frame the verbs. No option was built, and their savings are by arithmetic:
+
+| Option | Saves | Why not |
+|---|---|---|
+| Compress pages in the log | About 150 | Still over 1 KB, and every change pays CPU for it |
+| File a member under a hash of its name | 140 to 180 | Either the hash decides (S5), or each lookup searches both maps |
+| Pack UUIDs into 21 bytes, keeping their order | About 260 | One spelling of one kind of name, and no reply could borrow its members from a page |

@@ -62,3 +62,29 @@ and those of a kill and a freeze up to 264. No request failed. **The limit of 5 
 
 One saturated node with 100,000 drivers, alternately, before and after these changes and those in [collections.md](collections.md#a-second-look-at-bytes-and-time): 22,069, 24,396 and 22,864 requests a second, against 25,489, 25,853 and 25,354.
 The later build also has other work on the request path. It sends the pool a tenth more bytes, in a sixth fewer verbs.
+
+## Which part is which
+
+Twelve compute nodes at the full rate, with no event. One run of 4 s each, on one host. Figures are each second's p99 in ms.
+
+| | Search | Write |
+|---|---|---|
+| Multiplexed, all nodes sharing 16 cores | 5.4, 8.4, 5.1, 5.5 | 5.9, 8.9, 5.8, 6.3 |
+| Pooled | 6.0, 2.8, 2.5, 3.5 | 8.3, 6.0, 5.5, 7.7 |
+| Multiplexed, memory nodes on four cores of their own | 4.2, 4.0, 4.2, 3.8 | 4.6, 4.6, 4.7, 4.4 |
+| Multiplexed, in RAM | 42, 6.8, 2.7, 2.5 | 42, 6.7, 3.0, 2.7 |
+| Multiplexed, nine compute nodes | 65, 5.2, 4.2, 4.7 | 65, 5.8, 4.7, 5.3 |
+| Multiplexed, a quarter of the rate | 2.1, 2.7, 1.9, 2.2 | 2.8, 3.2, 2.3, 2.6 |
+
+**A multiplexed search has the tail of a write.** Replies keep their order, and five of six are for writes. Without that wait, pooled or in RAM, it is about 2.6 ms. I had been cutting the search's CPU, which was the smaller part:
+no function of the product has over 4% of a node's profile.
+
+**Sharing cores added about 1.3 ms.** Compute nodes poll, and I think that a memory node's threads wait for a core at each step of a commit.
+
+**The bad first seconds come with moves.** With six nodes, all of them short of capacity, the planner ordered moves nine times in the 2.4 s after loading. A moved collection's pages must all be read again.
+
+Six nodes that become twelve, with memory nodes apart, had 9.5 to 11 ms before the doubling, 25 in its second, and then 3.1 to 5.4. The seconds of a kill had 47 and 21, and that of a freeze 253.
+So the limits hold on twelve nodes between events, and **not in an event's second**.
+
+I also suspected the end of each log segment, where a batch overlaps with no other and may wait for a claim. Segments of 1 MiB have an eighth as many ends, and gave 4.6, 5.0, 6.2 and 13 on another host: no clear gain.
+`experiments/overlap-across-segments.patch` is a draft of a cure, which sends the new segment before the footer. It was never compiled.

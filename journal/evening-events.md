@@ -40,3 +40,23 @@ With real processes, the shrink's longest wait was under 80 ms in the two evenin
 - In both of those runs all nodes stalled for 0.15 to 0.2 s at second 32, three seconds after the frozen node woke. [The second hottest key moves then](following-the-load.md).
 - That node gets most of its share back only 5 s after it wakes, before M6 too. Probably its one long pause counts as lateness until then.
 - 96 nodes becoming 24 at 200,000 a second failed no request in two runs, but waited 1.2 and 2.5 s. Those waits were there before any node left: the memory nodes are short of CPU ([B123](bugs/B123-shrinking-waits-longer.md)).
+
+## On a quiet host
+
+The generator was changed again, to sort late requests into spells, beside each node's CPU time and the planner's log. These are single runs on 32 cores, each after 6 s of saturating writes. All but the third are of `65813d0e`.
+
+| Peak | Pool | Late windows | Common | Own | What was late |
+|---|---|---|---|---|---|
+| 700,000 | Disk | 0 | 0.1 | 0.2 | |
+| 400,000, pooled | Disk | 0 | 0.0 | 0.4 | The freeze's backlog was 0.3 |
+| 1,100,000, on a slower host | Disk | 4 | 6.0 | 1.2 | Most nodes at once, for up to 45 ms, from second 20 to 28 |
+| 1,400,000 | RAM | 5 | 0.3 | 1.6 | 176 short spells, mostly of one node, also with no event |
+
+At 1,400,000 the kill during the join cost 0.6% of its window, and the freeze 0.4%. The window with no event at the peak had 1.2% all the same. So events take about half of the allowance, and the steady tail sets the limit.
+**The stall at seconds 31 to 37 was not the woken node's return,** nor the guest's writeback: it came with CPU time that the host withheld, and not on a quiet one.
+
+The woken node still gets most of its share only after 5 s, because its pause counts as lateness until then. That was left: its moves would otherwise fall in the freeze's own window.
+Finding a freeze sooner would gain nothing either, since these clients ask for a map only when they time out, after 250 ms.
+
+**In a doubling,** pool bytes a request rose by 17% at most in any second of one run at 1,400,000, and in one at 300,000 the moves ended within 4 s. With 100 million keys of 32 B, at 125,000 and 250,000 a second on separate machines,
+bytes rose **1.9 times**, and balance took **22 and 10 s**. There the indexes that must move are many seconds of the pool's whole traffic, so no pace meets both aims.

@@ -1,7 +1,7 @@
 # The evening, a hot key and overload
 
 The aim is that no event makes a second late. The present figures are in [elasticity.md](../docs/elasticity.md) and
-[hot-keys.md](../docs/internals/hot-keys.md). Runs here used the judge, an independent load generator and checker, on rented 32-core virtual machines, with 16 cores for the nodes,
+[hot-keys.md](../docs/internals/hot-keys.md). Runs here used an independent load generator and checker, on rented 32-core virtual machines, with 16 cores for the nodes,
 unless they say otherwise. Each is one run. The machines' hosts varied greatly: they withheld from 0.2 to 412 CPU seconds a run.
 
 ## Why seconds were late
@@ -11,7 +11,7 @@ We traced each late request by 10 ms and by node, and timed every turn of over 1
 
 | Suspect | Found |
 |---|---|
-| Every join had a late second | The judge's own doing. It forked to start a node, which stalled its threads for 15 to 40 ms, and with pooled connections it grew its descriptor table. Our copy does neither. Its checks and limits are unchanged. |
+| Every join had a late second | The generator's own doing. It forked to start a node, which stalled its threads for 15 to 40 ms, and with pooled connections it grew its descriptor table. Our copy does neither. Its checks and limits are unchanged. |
 | Synchronous logging | No. An evening writes about 100 lines, and none took over 0.1 ms. |
 | Background stints of 4 ms | No. Of an evening's turns on all nodes, at most 116 were over 1 ms because of a cycle, and the longest took 2.4 ms. |
 | Redirects | No. Redirected requests were under 1% of the late ones in every late second of an evening. |

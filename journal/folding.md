@@ -6,7 +6,7 @@ Nine memory nodes in three zones lost one zone, under 20,000 requests a second o
 At 3.75 times, requests still waited over 5 s.
 
 Two thirds of all segments had a copy in the absent zone. Cleaning one freed a segment on one node, and wrote its survivors to two. So a victim that was more than half live lost room, and the cleaner took it all the same.
-It also copied stored values because of a failure, which the brief forbids ([B68](bugs/B68-outage-copies-values.md)).
+It also copied stored values because of a failure, which breaks a promise ([B68](bugs/B68-outage-copies-values.md)).
 
 ## Options
 
@@ -64,3 +64,10 @@ A long wait cannot be the only sign, since a flood of puts waits in any pool, an
 full could be refused beside four empty members. On busy cores, `one_partition_alone_goes_beyond_its_neighbours_once_they_are_full` met this in 4 runs of 180, and failed each time. Now nothing is shed while a far pair
 has room: it met the case in 10 runs of 180, and passed them all.
 `exposed_bytes` had the same fault. In the last run every error was an `OOM`.
+
+## The rule and `status`
+
+`status` warned about 3% before the manual's rule did, since it counted replaced records, reserves and rounding. In the pool above it now allows 472 MiB of records, and the rule 461 MiB of data.
+
+With release 0.4.0 and 483,000 keys, which are 487 MiB, a zone was away for 210 s, with files in memory. Frozen, it failed no request, and the longest wait was 436 ms.
+Killed, 74 puts got `OOM` and requests waited up to 3.4 s. The two ran at once, and that one's compute nodes shared their core with the other's memory nodes. Alone, an earlier build failed none in 150 s.

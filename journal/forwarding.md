@@ -55,6 +55,54 @@ One gateway before those 16 nodes carried 319,000 multiplexed requests a second 
 
 One evening at 700,000 a second through six gateways, with 168 connections, was linearizable, with no refusal and no write of unknown outcome. All ten of its windows were late: a second's `GET` p99 was mostly 4 to 20 ms.
 
+## The roofline for pooled clients
+
+[A responder](../experiments/bare_responder.rs) that parses and forwards nothing, and one gateway (65813d0e) before eight nodes. 224 clients read 1,000 bytes, in one run on a quiet virtual machine of 32 cores.
+The rates are worked out from the mean latency, since `redis-benchmark` times short runs coarsely when it has threads.
+
+| Thousands a second | One client thread | Four |
+|---|---|---|
+| The responder, on TCP | 166 | 113 |
+| The gateway, on TCP | 93 | 73 |
+| The gateway, on a Unix socket | 190 | 125 |
+
+So the gateway is at 56 to 65% of its roofline. Sending took 74 to 80% of its profile, and its own code 7 to 11%. We had expected to find something to tune there, and changed nothing. A Unix socket, or more gateways, is the remedy.
+
+## Why an evening through gateways is late
+
+A steady 700,000 a second on 12 nodes, one run each, on the same build and machine:
+
+| | `GET` p50, p99 and p99.9, ms | Over 4 ms by the front's own clock |
+|---|---|---|
+| Direct | 0.56, 2.8, 6 | 0.08% |
+| Six gateways, 168 connections | 1.73, 11.0, 19 | 0.63% |
+| 1,008 connections | 2.17, 9.5, 17 | 0.43% |
+| 168, and no writes | 1.18, 2.8, 6 | none |
+
+We expected more connections to cure it. But the generator fills one to a depth of 64 before it uses the next. Replies are in order, so a read waits for writes to any of 12 owners, where a direct one waits only for its own owner's.
+That is our reading, and is not proved. Four parts of the gateway may add to it: pacing, carried reads, the barrier behind a shared read, and the wait for a hang-up when a spare connection is first used.
+[A patch](../experiments/gateway-parts-off.patch) switches each off. It has not been timed.
+
+## Each kind of request
+
+`scripts/time-ways.py` on 194dfad3's debug build, in thousands a second. Everything shared four cores of a busy machine, for one run of 0.6 s, so only large ratios mean much. Direct clients have four fronts, and the others one.
+
+| | Direct | Gateway | Any-key port |
+|---|---|---|---|
+| `GET` and `SET` of 1 KB | 3,337, 320 | 839, 202 | 884, 170 |
+| Of 100 KB | 79, 7.2 | 21, 6.2 | 24, 6.3 |
+| Of 1 MB | 8.9, 0.76 | 2.4, 0.62 | 2.4, 0.63 |
+| A transaction, and a watched one | 285, 21 | 161, 12 | 160, 12 |
+| A short script | 171 | 120 | 105 |
+| **A script of 20 KB** | 164 | **30** | 58 |
+| `ZINCRBY`, and `HGETALL` of 100 fields | 318, 192 | 154, 120 | 158, 90 |
+| A push, and a `BLPOP` that need not wait | 13 | 8.7 | 6.8 |
+| `SPUBLISH` | 794 | 239 | 213 |
+| `SCAN` of 100 keys | 8.5 | 8.7 | 6.5 |
+
+A script's whole text crosses the channel with each call, and the owner hashes it again. [A patch](../experiments/scripts-by-name.patch) sends its name instead, and is unfinished.
+A long value is copied twice at its owner, and again as the gateway's buffer grows, while a direct client is sent it from the cache. Lowering the channel's `LONG_BYTES` is the first thing to try.
+
 ## What is left
 
 - Copying replies out of the channel's buffer, so that it stays in the processor's cache, gained nothing that we could see in two noisy runs. They are sent from where they arrive.

@@ -58,3 +58,21 @@ So the greeting completes those two names.
 
 **Little could be deleted,** because direct clients were to fare no worse, and so the timers stay. A search for repeated code found no two places that share their logic. Before this change the four crates had 18,020 lines, against 12,165 before the split.
 Files that serve only gateways, waiting, publishing, functions, databases and new commands had 3,518, which leaves 14,502. The front and the owner alone had 11,606 of those.
+
+## A second look
+
+We looked again for a general rule that would spare the greeting those two names. Telling redis-rs's clients apart by whether their requests overlap is only another fingerprint, and a redirect that asks which one it is gives the blocking client an error.
+So they stay. [The greeting's timer](bugs/B155-slow-greeting-may-watch.md#the-last-timer-went-too) went.
+
+The likeliest repeats of three lines or more were all signatures, constants or test set-up, and no public function was unused. The channel's codec and `CLUSTER` were split by job. **Nothing was made smaller.**
+
+| Lines of `front` and `owner`, by whole files | |
+|---|---|
+| Gateways, receipts and pacing | 953 |
+| Waiting, publishing and events | 1,725 |
+| Users, functions, databases and new commands | 744 |
+| Brief reads, and fairness between connections | 998 |
+| The rest, which does the old job | 12,425 |
+| In all, against the old 12,165 | 16,845 |
+
+`orders` and `compute` have another 4,171, most of which the old crate also did.

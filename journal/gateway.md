@@ -36,6 +36,23 @@ At first a receipt with no room for them lost the write's own reply too. It is n
 The first version gave a wrong answer, which an outside check found twice in 45 s of kills. In `GET z; MGET z x; INCR x` the write carried only the `MGET`. The `GET` ran again on the heir, and saw a later `z` than the read behind it.
 A write now also carries whatever shares a key with a read that it carries.
 
+### Reads that a write cannot carry
+
+Scripts, transactions, replies of over 32 KiB, and reads ahead of a write that failed still got `UNKNOWN`. So did every such read on the any-key port.
+
+| Option | |
+|---|---|
+| Carry them too | A script would run twice and spend the write's budget, and a reply of megabytes would be saved in the pool |
+| The owner holds the write until the front has the replies | A frozen gateway would hold the key for everyone |
+| Stop taking the connection's requests | One slow read would stop all its keys, and it does nothing for a pipeline that has already left |
+| **The write waits in its channel, with whatever must not pass it in its slot** | Built |
+
+Only the owner learns that a reply is long. It then runs nothing, and says so in a reply that has a receipt, so that no other sending of that write can run either. A plain return would not have told the front that about a repeat.
+The slot's next 256 writes behind reads then wait without trying, or a long pipeline would come back once for each pair. A command's error now has the reads' replies behind it too.
+The any-key port does all this as a gateway does. The cluster port does not, since it forwards mostly a hot key's writes.
+
+In one run each of 25 s of faults, the load `gateways` got 90 such errors before, and none after. It had 643,000 answers against 820,000, on a busy machine. Over a fifth of its requests are such reads, so the waits may be what that cost.
+
 ## Refusals
 
 A node never serves a slot on a connection that has refused it, and so must close that. An error that no library retries would keep order with no close, but every tool knows `TRYAGAIN` as the hint.
@@ -49,7 +66,7 @@ A freeze then cost 0.71 s, and 0.5 s of a lane's wait is for the old owner's ans
 ## Measured
 
 `scripts/measure-gateway.sh`, three runs, eight nodes, values of 1,000 bytes. twemproxy 0.5.0 had Redis servers that save nothing. **The 32-core virtual machine's host withheld 31 to 645 core-seconds in each run**, so only the order of the two means much.
-Neither Debian nor conda-forge has Envoy, so it was not timed.
+Neither Debian 12 nor conda-forge has Envoy, and PyPI's copy is not its makers', so it was not timed.
 
 | Thousands a second | Gateway | twemproxy |
 |---|---|---|

@@ -29,6 +29,7 @@ At first I forgot `WATCH`. `EXEC` compared only versions, so it committed althou
 `EXEC` now looks at the next deadline of each watched hash, and stores the horizon before it answers null, so that a retry succeeds.
 
 Keys must go even if nobody reads them, and `EXISTS` must agree with `HLEN`. When every field has a deadline, the record takes the last one, and the store's ordinary expiry does the rest. A kind of its own tells `TTL` to answer −1.
-That leaves one gap: a key with a later deadline of its own outlasts its fields until a hash command visits it. Closing it would make `TTL` and `SET … KEEPTTL` load every value, to find the key's own deadline there.
+At first a key with a later deadline of its own outlasted its fields, so `EXISTS` was wrong until a hash command visited it. I had guessed that closing that gap would make `TTL` load every value.
+But the heads of such hashes are always loaded, for `WATCH`. So the store now reads the last deadline there: see [B200](bugs/B200-new-field-inherits-deadline.md).
 
-A hash in which only some fields have expired keeps their space until it is used.
+A hash in which only some fields had expired kept their space until it was used: see [B248](bugs/B248-expired-fields-keep-their-room.md).

@@ -142,3 +142,20 @@ It was neither (`experiments/later-relays.patch`). Other keys doubled their tail
 **Bulk loads got relays.** Filling one collection made its slot hot, and clients were redirected twice for nothing. Pipelined writes no longer count.
 
 Through six gateways, the one run was on a starved host, where the background alone failed. It says nothing.
+
+## Memory nodes apart, and gateways
+
+The same rates with no kill, one run each on one quiet host. Each second's `GET` p99 in ms:
+
+| Clients | Before | Hot: all keys | Other keys |
+|---|---|---|---|
+| Multiplexed. No relay was named | 1.9, 1.9 | 5.4, 4.8, 4.9, 5.4 | 3.7, 2.5, 2.4, 2.5 |
+| The same, memory nodes on four cores of their own | 2.0, 2.1 | 4.3, 3.8, 4.1, 5.0 | 2.6, 2.4, 2.6, 2.3 |
+| Pooled, 64 connections, likewise. Eleven relays after 0.1 s | 1.1, 1.1 | 213, 37, 2.1, 2.2 | 175, 2.4, 1.8, 2.6 |
+| Another generator, on one address | 2.0, 2.1 | 6.5, 4.5, 6.7, 6.3 | |
+| On 14 addresses | | 5.5, 7.6, 6.5, 5.0 | |
+| Through six gateways, 14 connections | 4.7, 4.6 | 13.6, 11.3, 9.7, 10.0 | |
+| 168 connections | | 9.2, 9.7, 8.2, 11.8 | |
+| Pooled, 1,344 connections, at 240,000 in all | | 86, 119, 238, 209 | |
+
+Pooled clients now keep up at the full rate. The host, the build and the cores all differ from the run in which they did not, so we cannot say which did it.

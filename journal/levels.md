@@ -37,6 +37,20 @@ Workers read the superblock along with the directory, whenever the notice change
 
 A process that meets a newer word closes its links before the call returns. Callers may go on to treat the word as damaged, but can no longer act on that. The alternative was a new error through every caller.
 
+## The first upgrade that rolled
+
+Three changes after `65813d0e` broke C16, and no test saw it, since CI has no second build. None needed a level in the end.
+
+| Change | What `65813d0e` does with it | Outcome |
+|---|---|---|
+| A trailer after a write's error, and `TOO_LONG` | Passes both to the client (B359) | Version 5 of the channel. A level would not do: `migrate` does not know of gateways |
+| A bit for plain leaves | Keeps it while it adds runs (B360) | The bit speaks only of the leaf's own page |
+| A longer summary of a hash | Calls it damaged (B361) | Withdrawn |
+| More flags in a directory entry, more hidden keys, a memory node's `mark` | Ignores them | Kept |
+
+`tests/known-bugs/loads/rolling.py` upgrades three memory nodes and three compute nodes, goes back, and upgrades again. It has a gateway of each release, and a fault after each compute node's restart.
+In one run of 150 s the audit checked 530,513 answers and the pipelines 1,176,087, and none was wrong. 45 of the pipelines' requests got `UNKNOWN`, all of kinds that version 4 may fail to carry.
+
 ## Fixtures
 
 `0.3.0-9493c1a.tar.gz` has a stopped member whose seats are suspended. A pool with a packed reserve list needs a node of 190 MiB, and came to 5.9 MB, beside a repository of 10 MB. So only its list is kept.

@@ -35,4 +35,10 @@ Requiring `--copies 1` on nodes of such pools would have done for both, but woul
 Two unnamed pools with one secret and the very same addresses. Two snapshots of an unnamed pool from before its migration still second each other, which is K6. On loopback nothing is checked unless a name is given.
 
 A node that meets the wrong pool exits, and does not wait. After a renaming, one that first reaches only an old snapshot does so too, and its supervisor starts it again.
-The first version left such a disk its old name for good, which an outside check found. `repair` now gives every member the present name and level. Of two renamings at once the greater wins, and both may report success.
+The first version left such a disk its old name for good, which an outside check found. `repair` now gives every member the present name and level.
+
+## Requiring a name, reconsidered
+
+A node is given addresses and a secret, and has no disk. If two pools agree in both, a node that is meant for one sees exactly what a node of the other sees, and that one must serve. Only another setting can differ.
+A required name is such a setting, but whoever copies the secret and the addresses copies the name too, and every unnamed pool would stop at its upgrade. So this stands.
+The node loses no write, and mixes no data. `an_unnamed_pool_at_the_addresses_of_another_with_its_secret_is_not_served` shows it, and is expected to fail.

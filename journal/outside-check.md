@@ -793,3 +793,48 @@ This case [now gives errors](bugs/B190-a-clone-displaces-its-original.md).
 The audit, the simulator and `storm` each search for an order, and were to become one. The simulator's is quick only because every write has a unique token, which it uses to prune. The audit's has no such tokens,
 and lets a write of unknown outcome expire. `storm`'s is in Go, with its clients and a model of 30 commands. One search would need a hook for each of those, and the audit would lose its independence, so they were left.
 The fleet's client and the serving tests' now share their socket and reader. The tools' client streams long replies to a file, and the conformance tests' keeps each element's type, so those two share only the parser.
+
+## The checks for 0.4.0
+
+A model that wrote none of the product checked these on four cores of a busy machine. `65813d0` was a release build, and the others debug builds. Each row is one run unless it says otherwise.
+
+| Piece | Commit | Run | Checked | Result |
+|---|---|---|---|---|
+| The journal of 512 MiB | `65813d0` | `torn_verbs` on one node of 800 MiB | 23 laps; 1,355,331 mutations; 218 power cuts, 108 with torn sectors | Held |
+| Closing under TLS | `65813d0` | Clients that never stop sending, on both ports and a gateway, while those leave | 45 connections; 4.3 million increments | Each ended cleanly, and none of the 320 unanswered writes ran |
+| Relays' weights (S41) | `65813d0`, `194dfad` | `storm` with a hot key, 6 runs | 156 million requests on that key, through 305 events | Held. Only the last run halved a relay. That took pipelines of 1,500, and five heavy clients of eight on one address |
+| A drain straight after an addition (B192) | `03ca467` | 26 of each, beside the audit and compute faults | 345,624 answers | Held |
+| Hashes that end with their last field | `03ca467` | Beside Valkey: cold, through kills, restored, imported and exported | 39,978 replies | The same |
+| An export that carries on | `03ca467` | `standby` to three kinds of destination, with its connections and the tool killed | 178,102 writes; 48 faults | Held. But **`--resume` from a new pool erased the standby** ([B194](bugs/B194-resume-erases-a-standby.md)) |
+| Flags and files as people write them | `65813d0` | ACL files, gateways' addresses, `export`, `import`, zones | 88 inputs | **An import from the cluster itself undid writes** ([B193](bugs/B193-import-from-itself.md)). Some errors did not name their cause |
+| Programs of `9493c1a` | `65813d0` | Its own `tests/clients`; its flags, commands, metrics and fields | Six libraries; 345 names | All passed. Only the tools' `TENURE.DIGEST` is gone |
+| Clones made with `move-memory` (B190) | `f2ce0b6` | 21 at random, with a live, empty or no shared node; 36 real moves beside the audit | About 350,000 reads; 355,272 answers | None was wrong, and no real move stopped a node. **Two of three clones made without that command spoilt the original** ([B195](bugs/B195-a-plain-copy-damages-its-original.md)) |
+| Plain copies (B195) | `3b55bae` | 22 whole copies; 8 that kept one of the original's nodes; aliases through faults | 200 keys each; 159,605 answers | The whole copies did no harm. **Five of the other eight gave the original their values,** as [the promises](../docs/promises.md#what-no-server-can-prevent) warn |
+| Long trims (T14); `expired` ahead of a write | `194dfad` | Beside Valkey, through kills; 16 kinds of command on expired keys | 214 trims; 3,600 keys | Held |
+| Writes that wait for their reads (S25) | `194dfad` | `gateways`, `pipelines`, `hot_reads`, `impatience` | 3,570,151 answers | Held |
+
+All three new bugs needed an operator's slip and no fault, and none would have been found by a load. Each came from pointing a tool at the wrong end.
+
+### The last check
+
+Release builds of `2515b8d` ran side by side on 16 cores of a busy machine, with fresh seeds. The steps of `scripts/audit.sh` ran at once, with one round each, not three.
+On real processes no write was lost and no answer was wrong, but for the partial copies below. **One seed of the simulator failed, and is open.**
+
+| Run | Checked | Result |
+|---|---|---|
+| `storm`, 3 seeds, and `suspensions` | 2,281,678 requests, through 410 events | Held. The longest wait was 2.6 s |
+| `gateways`, with one fault at a time and with three | 753,622 requests on shared counters, and 346,791 of the audit's | Held. None of the first kind failed |
+| `slowness`, `pipelines`, `impatience`, `hot_reads`, `operators`, `messages`, `events`, `standby`, `torn_cluster`, `sweeps`, `forwarding` | Over 2 million answers; 784,902 messages; 131 power cuts | Held |
+| The audit's tests, with two copies and with one; the checker's; the long test of migration | 77 twice, with over 25 million answers | All passed |
+| `audit-links.sh`, every kind, with two copies and with one | 6,289,304 answers | Held, with waits of up to 4.5 s. K13 did not show, though on `194dfad` it gave 5.0 and 11.8 s |
+| `audit-power.sh`, likewise | 753,703 answers | No violation. With one copy it exited 1, because no write had been placed. It now asks that only of two copies |
+| The simulator's long set | 5,000 seeds from 94000000; 19,165,866 operations | **94001228 failed** |
+| The first scripts of B1 to B72 and B174 to B186 | 119 | 110 passed. B56 and B57 are open, and four of B20 stop at a `WATCH` that is rightly refused. B72's passed when given more time, and B179's with good files for its last step. B52's got no relays, twice, on busy cores; on quiet ones it passed |
+| The faults of 0.2.2 | 21 cases | All passed |
+| A fresh clone: both ways of `cargo install`, `tenure dev` with the README's requests, the examples through a gateway, and the release archive by the production guide, without systemd | | All worked |
+
+`9e8d052` then changed the rule for copies. On `0f8078b`, `storm`, `gateways`, `audit-power.sh`, 24 clones, 34 real moves and aliases through faults held again, with 2,284,629 answers, and so did the 22 whole copies.
+**Four of the eight partial copies still harmed the original.** In three pools of one copy, most keys then gave errors. In one of two copies, the copy's compute node restarted while one of its two copied nodes was down, joined the original, and wrote there.
+
+In seed 94001228, a key was read 60 ms after its deadline, where clocks were at most 50 ms wrong. One had been stepped 42 ms before. The next read found it gone, and it did not return.
+Whether the node's time or the checker's allowance is at fault was not traced.

@@ -46,3 +46,18 @@ The aim of 80% is missed. The last two rows are 27% to 67% of their closed-loop 
 - With 14 connections each asked for a sixth of the node. That is about all that one connection's window of 192 reads allows, so none ever caught up.
 - A client that keeps thousands of requests in flight for ever is taken for an overload. In the model, 14 windows of 5,000 waited 7 to 13 times as long as before while they were being deferred, and under 3 times afterwards.
 - Pooled clients gain nothing from M9.
+
+## A backlog that grows
+
+Waiting 5 s cannot give prompt answers by the tenth: the backlog that has gathered takes about 16 s more to clear. But a pipeline comes all at once, where a sender that does not wait makes each lap longer than the last.
+So four steps of growth now show overload too. These are the model's prompt shares in seconds 10 to 15, with clients that drop nothing:
+
+| Rule | 100 clients, twice the capacity | 100, four times | 1,000, twice |
+|---|---|---|---|
+| Five steps | 0.86 | 0.19 | 0.03 |
+| Five, and a growing lap is not waited out | 0.87 | 0.52 | 0.70 |
+| **Four, likewise** | 0.88 | 0.75 | 0.79 |
+| No evidence asked, which was B191 | 0.86 | 0.82 | 0.79 |
+
+One real thread that answered about 330,000 a second was offered 1,200,000. With 100 connections 215,000 were prompt after 14 s, from the fourth on; with 1,000, 196,000, from the eighth; with 30, **none**.
+Twice the capacity, gateways and B191's real load were not run again.

@@ -26,7 +26,7 @@ that moves each promise. Two seats then show a root that counts, and none that r
 - Having the giver write the *receiver's* first root was rejected on paper. A rival may win the same epoch on the other two seats, and two different roots would have one rank.
 - The giver stops when a batch has ended, where it used to stop and then wait for one. So it never has to call a handover off.
 - Breaking the rule about the giver's last root was tried as a sabotage, and 1,095 seeds of `contest` did not notice. It takes a root that reached only the third seat, and a log on other nodes than the two seats.
-  So that half of M3 rests on the argument above and on the receiver's check of the seats. Skipping the last reading of the log is caught by the drill `talkative-giver`.
+  The drill `last-root` arranges such a root, and catches the receiver appending to a closed run. It does not go on to lose that write, since the receiver's own root lands first. Skipping the last reading of the log is caught by the drill `talkative-giver`.
 
 ## What each step did for B173
 
@@ -108,3 +108,11 @@ It now watches the seat all the same, and gives the other promises half a second
 
 One seed of `power-loss`, on a draft of another change, had a receiver hold a partition's requests for 5 s while its giver served. It could not be replayed on this code, so two causes were found by reading, and both mended.
 An offer that had lost two of its seats stood on the third for its whole 15 s. And while a partition was changing hands, the receiver's last finding about it stood too, even "its owner has failed".
+
+## A memory node that freezes during a move
+
+When a zone froze, heirs had its partitions within 0.3 s, but one that was moving between two live workers stopped for 0.9 s. By the logs its receiver had been given the seats, and by the code it kept to its copy of the log until that
+had lagged for a second. It now leaves a copy that lags and has answered nothing for 150 ms. One behind a full link answers beats sooner, so it is still kept to.
+
+The drill for that failed in 6 seeds of 500 for another reason. A giver looked for the third seat's offer only after it had stopped, and dropped the look once two seats were given. If the receiver then lost one of those, nobody had the partition.
+I first blamed the drill's set-up. The giver now looks before it stops, and none of 500 fails.

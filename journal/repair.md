@@ -110,3 +110,6 @@ keeps the recorded lack until it has looked at that member itself.
 lost a second time. My first guess, a node that was slow to start, was wrong, though that race was real too. That search can now only replace.
 
 **Repair of a migrated, full pool stalled** in 2 runs of 6. Survivors kept their victim's member as one of their pair even when that was full. Room now comes first.
+
+**Pacing by appends showed no gain.** In a pool of 21 GiB, one run with the patch and one without each reached 67 to 85 MiB/s after about 20 s. `GET` p99 was already 15 to 30 ms in most seconds before the kill, and both had seconds of 500 to 700 ms during the repair.
+The waits of 1 to 3 s at the start did not recur.

@@ -60,7 +60,7 @@ Those copies fell from about 16% of the memory nodes' samples to 6%.
 Placements also waited for write-back, and for the six syncs of each checkpoint. They now have their own task (D2), and the image is given 256 KiB at a time in place of 2 MiB.
 **Neither showed in the fleet's rate:** 196,000 puts a second against 184,000, in one run each. Nor did the short bursts show in p99, which was 6.0 to 7.8 ms with them and 4.6 to 11 without. They are kept because they bound a wait.
 
-Eight faults were put into the new code, and the crash tests caught each. The simulator noticed a breach of D2 only once its disk let commits overtake a write of the image, and then in seed 100.
+Eight faults were put into the new code, and the crash tests caught each. The simulator noticed a breach of D2 only once its disk let commits overtake a write of the image, and then in seed 100. Provoking more placements did not help. The drill `refills` catches it within a few seeds.
 
 ## Scheduling
 

@@ -41,4 +41,16 @@ The pool's total is measured, and the rest is arithmetic. It predicts a ratio of
 
 - **Where links are the limit, this design cannot reach Valkey's rate.** With every read cached and no cleaning it would still move 1,450 bytes. Larger caches and a larger pool are the only levers, and neither was tried here.
 - **Holding frames gained nothing that one run can show.** A round trip of 2 ms already gathers requests. It stays for the packets and cores that it saves on fast networks.
-- A run with short values would test the explanation, since the gap should then change. It has not been made.
+- A run with short values would test the explanation, since the gap should then change.
+
+## Short values, and larger caches
+
+A second run, at 65813d0e, had eight servers of 6 cores, from each of which the host withheld about 1.5. Each figure is one saturated run of 15 s, with no wrong answer or failure.
+
+| Thousand a second | Tenure | Valkey |
+|---|---|---|
+| 32 B values | 1,015 | 2,331 |
+| 1 KB values, with caches of half the data | 622 | 1,014 |
+
+**Short values left the ratio at 2.3, so bytes are not the whole explanation.** Larger caches brought it to 1.6, though four of Tenure's twenty nodes were on a starved host, and were avoided.
+The script ran `tenure status` every second, which loaded Tenure's links and not Valkey's. The round with 1 KB values and caches of 1% failed while loading, and its log was lost.

@@ -49,3 +49,17 @@ The audit of hot keys once waited in vain for every node to have slots. By its l
 The logs do not say which worker had none, so the rule does not ask why: a worker with no partition, which is no relay, is owed a levelling. The unit test has the relay's case, and not that run itself.
 
 A second reader found that the rule was off for all workers while any slot was hot, because each then has a relayed load, if only of zero. A relay is now a worker whose load is more than a trickle.
+
+## Slowness that strikes all in turn
+
+An evening on a host that withheld five cores moved 340,000 slots, and failed 7 million requests. Stopping each node at random for 30% of the time gave a new reason to move nearly every second. There were three faults:
+
+- **Patience was the fleet's, not a worker's.** While any one seemed overloaded the second ran on, and after it every pass had its way. Each worker's own shortage must now last.
+- **A worker that had been excluded seemed to have nothing,** because its partitions have no goal meanwhile. So the end of every exclusion levelled the fleet. I found that only when the test still failed after the next fix.
+- **Each levelling that left a late worker out brought another.** A repeat now brings none.
+
+Each of `brief_shortages_of_different_workers_do_not_add_up` and `workers_that_are_late_in_turn_do_not_keep_a_levelling_going` is a model of this.
+
+**The moves were not what failed the requests,** which had been the guess. With such stops at 700,000 a second, on a host that also withheld five cores, the old build moved 71,000 slots and failed 15.5 million requests.
+A draft with the first fix and [M13](bugs/B123-shrinking-waits-longer.md#one-slice-a-turn-m13) moved 53,000, and failed 16.7 million. In both, nearly all errors were the clients' time-outs of 250 ms, and under 100,000 a second were answered
+long after the load had fallen to 175,000. What kept answers that slow was not found. It did not show with the pool in RAM on three cores.

@@ -69,3 +69,34 @@ Now each victim is judged by the headroom that would follow if every partition d
 That is after a lap of the pool. In the first seven seconds of overwrites, twelve nodes sent 5,450 bytes for each put both before and after all these changes, and took 184,000 and 196,000 a second, in one run each with the disk at its limit.
 
 With the estimate corrected, half as many headers are read. Ignoring age cost 2.25 against 2.19 on uniform keys and 2.08 against 1.94 on Zipf. Weighing it more, or changing the interval by half, gained nothing.
+
+## Slow cycles lost their room to puts
+
+Forty compute nodes on three cores got `OOM` in a pool that was 53% live. We had guessed that they were merely slower than the 0.9 s after which a pool is called full. A trace of each wait and cycle showed a collapse instead.
+
+Puts were rationed only while cleaning had gained within 0.3 s. Once cycles took longer than that, puts took every free segment, which made cycles slower still.
+Then 160 cycles competed for the reserve. Each held a few segments, failed to get the rest, and freed them: 670 of 960 slow or failed cycles ended so.
+
+| | Loading | Then, a second | Longest wait | Cycles that found no room |
+|---|---|---|---|---|
+| Before, twice | `OOM` | | | 670, 914 |
+| Puts stay rationed while a cycle has victims | 11 s | 23,000 | 4.6 s | 1,391 |
+| **That, and a worker whose cycle finds no room goes back to one at a time** | 11 s | 31,000 | 1.5 s | 499 |
+| That, and rich victims count on their second try too, twice | 9 and 7 s | 31,000, 47,000 | 1.4 s | 965, 301 |
+| Only the last two changes | `OOM` | | | 353 |
+| One cycle whenever a node is starved, twice | 7 and 6 s | 53,000, 32,000 | 1.1 and 2.4 s | 225, 276 |
+
+The last cost six nodes a quarter of their rate, and the fourth was within the noise.
+
+### Waits of up to a second under heavy writes
+
+These follow the disks. Six nodes had 8,192 puts outstanding, with a delay added to each sync. One run each:
+
+| Added to a sync | Before: a second, longest | After |
+|---|---|---|
+| 0.5 ms | 202,000, 205 ms | 211,000, 144 ms |
+| 80 ms, for 0.6 s in every 2 | 137,000, 851 ms | 139,000, 716 ms |
+| 40 ms | 14,000, 1,179 ms | 15,000, 958 ms |
+
+None waited for a checkpoint. The longest waited for a segment, and before the change their nodes were starved as above. What is left is the length of the chain:
+in a tight pool a put may wait for a cycle's claims, segments and root, for the two steps of a free, and for its own claim and append. That is seven commits, each of which may queue behind another.

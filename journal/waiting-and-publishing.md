@@ -85,4 +85,4 @@ Valkey is four servers with `appendfsync always`, one copy and no doubling.
 The starved run suggested that a stream gets costlier as it grows. A local profile had no hot spot, and the quiet run met the limit of 20 ms.
 
 BullMQ ran about 750 jobs a second, against 2,100 and 2,300 on one such Valkey. Celery ran 17 and 21, against 37 and 40. Those had a debug build, with the whole cluster and its clients on four busy cores.
-The gap has not been traced.
+[BullMQ's gap was traced later](bullmq-rate.md).

@@ -15,7 +15,7 @@ log, and the last record in each segment. Drains and replacements pass the same 
 | Read every record | A root has one hash for all its boots, so with the member down no check is ever current. Every declaration would read the whole pool. |
 | Refuse whenever a partner has restarted | A disk that really dies in a power cut could then never be given up. |
 
-**What is left.** A snapshot that lacks only the tail of an open log looks like a disk that lost power then ([K6](K06-rollbacks-that-nobody-saw.md)). The manual says to bring the missing node back in that case.
+**What is left.** A snapshot that lacks only the tail of an open log looks like a disk that lost power then ([K6](K06-rollbacks-that-nobody-saw.md)). [B202](B202-the-order-erased-the-only-copy.md) narrowed that.
 
 **Cost.** Declaring a loss now first reads the indices and logs of the partitions that use the node, and one record and header for each of their segments.
 

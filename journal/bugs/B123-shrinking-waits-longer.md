@@ -1,4 +1,4 @@
-Status: partly fixed. One run of 15 still waited over 5 s.
+Status: partly fixed. [A second cause](#one-slice-a-turn-m13) is mended, but the aim of 1 s has not been shown.
 
 # B123: shrinking from 96 compute nodes to 24 makes requests wait over 5 s
 
@@ -32,7 +32,7 @@ No request failed in any of these.
 |---|---|
 | No verdict of lag under 3 s | 1.2, 8.7, 8.8, 9.0 |
 | Giving partitions to nodes whose beats are late, so that fewer moves are withdrawn | 2.5, 3.2, 3.5, 4.0 |
-| Applying more of a commit in each long turn of a memory node (`experiments/longer-slices-when-behind.patch`) | 2.9, 3.0, 3.5, 3.7, alternating with 1.2, 1.8, 2.2, 2.3 without |
+| Applying more of a commit in each long turn of a memory node | 2.9, 3.0, 3.5, 3.7, alternating with 1.2, 1.8, 2.2, 2.3 without |
 
 B49's windows and B51's connections were the first guesses. No traced node missed another. The windows were not varied.
 
@@ -48,3 +48,19 @@ While waits were longest, the kernel gave the compute nodes 12 to 13 cores. The 
 
 With 40 nodes on three cores, `nice 10` for the compute nodes took the memory nodes from 0.5 of a core to 0.9. Waits were too short there to show a gain.
 At full count, one run with it waited 2.0 s and one without 3.7 s, but the host withheld twice as much from the latter. It was not made the default, since compute nodes would then yield to any other program too.
+
+## One slice a turn (M13)
+
+Less CPU should only have made larger batches: by arithmetic, the memory nodes still had several times what the load needs. But a turn answered every connection's reads, and applied or wrote back only one slice, of 256 KiB at most.
+With turns of 8 ms that is about the 30 MB/s that this load writes to each. Beyond it mutations queue without bound, beats among them.
+
+A slice of either now grows with the wait before it. The earlier try above did that only for commits, and left write-back as it was. Loading at a start keeps its fixed slices, since nothing piles up behind it.
+
+| One run each, unless two are given | Before | After |
+|---|---|---|
+| 72 nodes become 18, on three cores and in RAM, at 50,000 a second: failed | 2,958 | 0 |
+| Longest wait before the leave, and during it | Over 9 s | 0.4 and 1.1 s |
+| `GET` p50 before it | 360 to 450 ms | 30 to 55 ms |
+| 96 become 24, on 16 cores and on disk: longest wait, with no failure | 1.6 s, on a quiet host | **3.4 and 6.0 s**, on one that withheld 15 cores |
+
+The last row compares nothing. The test is `long_turns_do_not_hold_a_batch_to_one_slice_each`; write-back's half has none.

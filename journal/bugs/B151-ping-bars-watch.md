@@ -8,4 +8,6 @@
 - **Cause.** `Session::is_glide` takes any unknown name in RESP3 for GLIDE if a `PING` or `READONLY` follows the greeting within a second. A program's check of its server is the same bytes.
 - **Suggested fix.** Do not let `PING` alone bar `WATCH`, or require more of GLIDE's greeting. If it stays, the error and the manual should name the sign.
 - **Test.** `tests/known-bugs/run BINARY B151` (`ping_bars_watch`).
-- **Done so far.** The error now says what to change. Letting such clients watch would bring back silent lost updates for a renamed GLIDE, which is worse.
+- **Done so far.** The error now says what to change, and coredis is known by its name. Letting such clients watch would bring back silent lost updates for a renamed GLIDE, which is worse.
+
+Since [B203](B203-node-redis-commits-unwatched.md), every library that is not known to report a lost watch needs the `watch:` name, whatever its greeting. So this is wider than it was, and stays open until each such library has been tested.

@@ -12,3 +12,9 @@
 - **Elsewhere.** `RESET` made a node forget the library, so that any of them could then watch. It now keeps that.
 - **Cost.** [B122](B122-info-bars-watch.md) now also meets a nameless client whose first command is a late `info`. It no longer meets one that has sent `ping` before.
 - **Test.** `serving::libraries::a_slow_greeting_or_a_reset_lets_no_client_watch_that_may_not`, which fails without the fix.
+
+## The last timer went too
+
+That second was measured at the node, so a pause of the node or of the network between two steps let a renamed GLIDE watch, and lose updates. Now only a request ends a greeting.
+The price is that B151 meets an unknown library in RESP3 whose first command is a `PING`, however late. coredis and rueidis are therefore known by name, which ends B151 for them.
+The test's case of a late `PING` now expects the refusal.

@@ -1,7 +1,7 @@
 # B187: with slow disks, a paused memory node was noticed too late
 
 - **Showed as** `TRYAGAIN` for `SET`s in a nearly empty pool, with syncs of 150 ms and one memory node paused: 5, 15 and 40 refusals under three loads. Nothing was lost.
-- **First guess:** a claim's patience of 1 s, since the lead spoke of an empty pool. A trace of each try of each append showed otherwise.
+- **First guess:** a claim's patience of 1 s, since the first report spoke of an empty pool. A trace of each try of each append showed otherwise.
 - **Cause.** A member lags once it takes four times its partner's slowest sync, which under load was two syncs. So appends waited 1.5 to 1.7 s for the paused node, and the cut took three more round trips, or 0.9 s.
   The writes behind them had 2 s.
 - **Fix.** The link had long known: a node that waits for its disk sends heartbeats, and this one sent none. A member that is silent while its partner syncs now lags, however slow the disks are. No constant was added or changed.

@@ -1,42 +1,60 @@
 # B190: a clone of a pool displaced its original
 
-**Narrowed, and still open.** The reported case now gives errors. No rule can cover every case.
-
 Three directories of four were copied, and recorded with `move-memory`. The clone's standing order gave up the fourth member, and later admitted an empty node at its address, which was the original's.
 The original's workers read the directory there, followed the three moves, and served the clone's values.
-
-## Why there is no complete fix
 
 The same commands, in the same order, make a real move of three nodes whose old directories are then restarted by mistake. Every disk has the same bytes in both histories.
 The right values are on the old disks in one, and on the new disks in the other. So only an error is right in both.
 
-While the old disks do not answer, the history is that of a real move with no mistake, which must be followed. Only the operator knows that a copy was meant, and says so by restoring a backup into a new pool.
+## The first fix, which was wrong
+
+A worker tried the former addresses for 1 s, and gave errors while two old disks answered. That took silence for evidence.
+It followed the clone if the original was slow, stopped or restarting, forgot an address that had failed once, and left out pools of one copy.
+I had argued that a silent original cannot be told from a real move. That overlooked two things which differ: what the worker has seen, and what its operator has told it.
+
+## The rule (C26)
+
+| Who | Evidence | Result |
+|---|---|---|
+| A worker that starts | Two members of a partition have moved to addresses that its `--pool` lacks, and that has an address which may be an old one | It waits for a corrected `--pool`, whether or not the old disks answer. The manual has always asked for that correction. |
+| A running worker | The new disks lack a boot or a write that it saw on the old ones | It stops before it uses them. It needs no answer from the original. |
+| A worker that saw nothing after the copy | Two old disks answer. It asks before it follows, and then every second for as long as it lives | It stops. |
+
+An entry has a new flag, which says that the member has ever moved. None of this depends on the number of copies.
+
+A clone can also share a member that both pools still use, with no standing order. It then writes newer roots there, and the original's heirs would adopt them before any gossip.
+So moves are written to a disk before anything else is, and are read after any root that two trusted seats do not stand for.
 
 ## Options
 
-Only the last was built.
-
 | Option | Verdict |
 |---|---|
-| Ignore a move if the old disk answers and has been written since | The reported original was stopped while the clone was made, so its disks had no later writes. And after a real move, a worker that has not heard of it may write to the old disk. |
-| Read no directory from a disk that the other members do not name | After a real move, restarted old disks would then serve old values. A clone can also tell a member that both pools name. |
+| Ignore a move if the old disk answers and has been written since | After a real move, a worker that has not heard of it may write to the old disk. |
+| Read no directory from a disk that the other members do not name | After a real move, restarted old disks would then serve old values. |
 | The standing order admits no empty node after a move | Real pools would stop healing, and the member that both name remains. |
-| Give errors while one old disk answers | One forgotten service would stop a pool that tolerates an old disk. |
-| Give errors while two old disks answer | Chosen (C19). Two is the fewest that can be a partition's quorum, and so have writes of their own. |
+| Stop for one old disk | One forgotten service would stop a pool that tolerates an old disk. |
+| Stop on hearing of two moves at once | Whether two real moves stop the fleet would depend on how quickly they were typed. |
+| Resume once an old disk falls silent | That is the first fix's hole again: a restart of the original would hand its workers to the clone. |
 
-The error counts as unreachability, since a refusal would advise `repair` or `accept-loss`. It closes the links for the directory too, so that the worker changes nothing in either pool.
+## What no server can prevent
 
-It has two costs. After real moves, two restarted old directories stop the workers that still know those addresses, until one of the two is stopped. And if the old machines are off, a worker's new links wait 1 s, once.
+`move-memory` is the operator's declaration that the old directory is gone, and it refuses while that answers. If the declaration is false, two kinds of worker still serve the clone:
 
-## What remains
+- One whose `--pool` has none of the old addresses. It has been told to serve that pool.
+- One that has run since before the copy, and has not reached two of the old disks since. All that it has ever received is what a real move sends, which must be followed. It stops once they answer.
 
-A worker still follows a clone if fewer than two of the old disks answer within 1 s. It forgets an address that has failed once. If it started while they were down, it serves the clone's values until it finds them.
-Pools of one copy are not covered. The simulator records no moves, so it has no sabotage for this rule.
+A copy that records no move, and keeps the original's addresses, is a pool whose disks have gone back to snapshots.
+
+The same holds of a whole copy at new addresses, declared or not, while its original is out of reach. What the original does after the copying leaves no trace on the copy. So a worker there receives the same bytes whether the original
+was erased or has taken writes, and a rule that refused one would refuse every real move. D7 shows that the files are copies, but so are those of a move. The script `copy_is_served_apart` shows both, and is expected to fail.
+
+## Cost
+
+After real moves of two neighbours, two restarted old directories end the compute nodes that ran through the moves. They start again with a corrected `--pool`.
 
 ## Tests
 
-`a_running_worker_does_not_follow_the_moves_of_a_clone` reads the clone's bytes without the rule.
-`a_clone_that_takes_an_empty_node_of_the_original_does_not_take_its_compute_nodes` is the reported case, and ends by reading all of the original's keys.
-`after_real_moves_one_old_disk_does_no_harm_and_two_stop_a_worker_only_while_they_run` guards real moves.
+`pool/tests/pool/clones.rs` has each row of the table, with one copy and two. `a_clone_that_takes_an_empty_node_of_the_original_does_not_take_its_compute_nodes` is the reported case, and ends by reading all of the original's keys.
+The simulator's drill `clones` has four sabotages: `C26`, `C26.history`, `C26.watch` and `C26.root`.
 
 The first guess at recovery was only to stop the shared node. That left 750 keys of 1,000 unavailable, in a pool whose other three nodes had all restarted. Emptying it and running `repair` brought all of them back.

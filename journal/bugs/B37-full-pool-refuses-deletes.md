@@ -17,12 +17,12 @@ remainder of the reserve.
 - A cycle with no log and no room for victims no longer rewrites its index in vain.
 - Survivors that repay nothing leave the room for deletes alone.
 
-**At the brief's size** there are 16,384 partitions. On 16 nodes of 67 GB, each reserved 1,000 segments for 2,048 partitions, so deletes could stop with no
+**With 400 GB of data** there are 16,384 partitions. On 16 nodes of 67 GB, each reserved 1,000 segments for 2,048 partitions, so deletes could stop with no
 failure. Now they take turns. A failure also moves the indexes of 1,024 partitions, one or two segments each, to each neighbour. With 8 nodes it is 2,048, and a list held only 2,000.
 That was shown with 8,192 partitions on three nodes of 512 MiB, with 4 KiB segments and values of 1 KB: with a node down, 1,342 partitions had yet to delete their one key when none had succeeded for 15 s. With [longer lists](../longer-reserve-lists.md)
 all 8,192 did, in 370 s on four shared cores, and some after a `TRYAGAIN`. With values of 7 KB it did not show, since each delete freed a segment.
 
-By arithmetic, a list now has room at the brief's size on six nodes or more (`a_pool_of_a_terabyte_on_few_nodes_has_room_for_the_indexes_that_a_node_inherits`). On three to five, of 240 to 400 GB each, it may not.
+By arithmetic, a list now has room for 400 GB of data on six nodes or more (`a_pool_of_a_terabyte_on_few_nodes_has_room_for_the_indexes_that_a_node_inherits`). On three to five, of 240 to 400 GB each, it may not.
 
 **Cost.** With default settings, up to 3% more of each node is reserved.
 

@@ -171,8 +171,3 @@ The last fixes were then tried on real processes: 47 restores and imports throug
 - redis-rs, and redis-py with a health check, may be able to watch unsafely if their names are turned off.
 - B160's marks linger after an outage, so an owner that alone misses a node might suspend it meanwhile.
 - Nobody else has tried to break B126's fix in a fleet of one node.
-
-## A false `OOM` on starved cores
-
-`tenure bench steady --pool-ratio 2 --keys 200k --partitions 256 --server-cores 3 --compute 40` fails its loading with `OOM` when garbage first fills the pool, which is half live. It did so twice each before and after [steady cleaning](../steady-cleaning.md).
-It was not traced. Most likely forty starved workers take longer over the reserve than the 0.9 s after which a pool is called full.

@@ -1,0 +1,8 @@
+# B219: a planned leave or a clean stop made ioredis apply writes twice
+
+- **Found by** outside testing of gateways and client libraries.
+- **Showed as** dozens of `INCR`s that counted twice in four leaves, with no fault.
+- **Cause.** A quiet client with few replies was closed at once, on the guess that it reads before it writes. Node drops unread replies when a write fails, and ioredis then resends.
+- **Fix.** S72: there is one way to end a connection, and its socket is read until the client closes or has been quiet for 3 s. The quiet counts from the last use, so idle pooled connections delay no stop. The socket is kept apart from the connection, which leaves every list and count at once.
+- **Test.** `serving::closing::a_client_may_still_send_when_its_last_reply_has_come`, and the drill `careless-clients`.
+- **Cost.** A stop can take 3 s longer, and 7 s at most. A client that stands still for over 3 s with a reply unread, and then writes before it reads, can still lose that reply.

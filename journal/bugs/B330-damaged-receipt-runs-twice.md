@@ -1,0 +1,8 @@
+# B330: a write runs twice after its receipt is damaged
+
+- **Found by** outside reading of the code.
+- **Symptom.** By the code, and then in a test: a repeat ran again if its sheet had rotted and its sender's clock was over two minutes fast.
+- **Cause.** A damaged sheet set the floor two minutes ahead, and the floor was compared only with the sender's time.
+- **Fix.** Until the cluster's time has passed the floor, no repeat runs without a receipt. No front repeats a write that is over a minute old by its own steady clock, as no tool did. That last bound has no test.
+- **Test.** In `tenure-store`: `receipts::a_write_whose_receipt_has_rotted_does_not_run_again_however_fast_its_senders_clock_is`.
+- **Cost.** A gateway that stood still for a minute gives `UNKNOWN` for writes whose answers were lost.

@@ -1,0 +1,235 @@
+# Bugs
+
+This is the state of each bug from B190 on. Older ones have their files here too, and the open ones among them are in [the known issues](../../docs/known-issues.md).
+B200 to B297 come from outside testing of 65813d0e. B350 to B368 come from independent testing of the work after it, and B390 on from more such testing, from attempts to break the fixes, or from CI.
+
+## Open
+
+| Bug | What happens | State |
+|---|---|---|
+| [B275](B275-functions-wait-for-another-node.md) | One node's failure delays or fails `FCALL` on every key | Designed, not built: it needs a new level |
+| [B401](B401-reading-scripts-write-receipts.md) | Scripts with long replies that only read make a small pool answer `OOM` | Tried and undone |
+| [B402](B402-long-replies-take-the-reserve.md) | In a full pool, writes with long replies stall others' deletes | Tried and failed |
+| [B403](B403-full-pool-refuses-large-getdel.md) | A full pool refuses `GETDEL` of 4 MB through a gateway | Not reached |
+| [B407](B407-acl-file-leaves-default-open.md) | An ACL file without `default` leaves loopback open | Not reached |
+| [B408](B408-repair-refuses-puts.md) | A small pool within the sizing rule answers `OOM` during a repair | Not reached |
+| [B410](B410-a-clone-still-reaches-its-original.md) | A declared clone that shares a memory node can still harm its original | Seen once, and not traced |
+| [B421](B421-script-publish-counts-nobody.md) | In a script, `PUBLISH` returns 0 | Designed, not built |
+| [B423](B423-waiter-of-two-keys-passes.md) | A client that waits for two keys passes an earlier one | Not reached |
+| [B449](B449-crowded-pool-refuses-a-put.md) | A crowded pool with a node down refuses a put, now and then | Not traced. It can fail CI |
+
+## Partly fixed
+
+| Bug | What happened | What is left |
+|---|---|---|
+| [B190](B190-a-clone-displaces-its-original.md) | A cluster follows a clone of itself | A declared clone is served apart. Its file says why no fix is possible |
+| [B202](B202-the-order-erased-the-only-copy.md) | The standing order erases the only disk that has some acknowledged writes | Not if the partner's device is rolled back in place, and every writer died too |
+| [B210](B210-old-directories-win.md) | Compute nodes leave the disks in `--pool` for old copies at their former addresses | Not for members that an earlier release replaced, or if `--pool` has proxies |
+| [B219](B219-leave-applies-twice.md) | A planned leave, or a gateway's clean stop, makes default ioredis apply writes twice | Not for a client that stands still for over 3 s |
+| [B222](B222-go-redis-resends-pipeline.md) | After an outage of 3 s, go-redis applies a pipeline's writes twice through a gateway | Not for go-redis before 9, or a nameless redis-rs |
+| [B224](B224-time-repeats-in-scripts.md) | `TIME` has only milliseconds, so a sliding-window limiter of 100 admits over 1,200 | Not across owners whose times differ |
+| [B226](B226-dbsize-counts-other-databases.md) | `DBSIZE` is wrong while another database is written | Not while a database's first use is being recorded |
+| [B235](B235-celery-runs-twice.md) | Celery runs tasks twice when any node dies, despite the manual's remedy | The manual's recipe is right now. A worker that gossips still does it |
+| [B247](B247-removals-wedge-a-full-pool.md) | Pops, or mere reads, leave a full pool stuck for good: `DEL` and `FLUSHALL` fail | The cause is fixed. A reserve for deletes, and recovery of a wedged pool, [were tried and failed](../../experiments/reserve-for-deletes.patch) |
+| [B255](B255-a-damaged-copy-beat-a-sound-one.md) | A partition stays down as damaged, though one copy is sound | Not if noise covers the log's marker |
+| [B263](B263-bullmq-cannot-finish-jobs.md) | BullMQ can finish no job once `removeOnComplete` meets a backlog | Not beyond 130,000 jobs |
+| [B264](B264-short-trim-refused.md) | A capped stream refuses every `XADD`, and a short trim fails where a longer one works | Not for a trim that fits in no way |
+| [B266](B266-group-cannot-be-destroyed.md) | A group with 600,000 pending entries cannot be destroyed | `DELCONSUMER` still has a limit |
+| [B271](B271-slow-gateway-starves-others.md) | One gateway on a slow link makes a node's other readers wait 15 s | Not for one reply of over 48 MiB |
+| [B283](B283-full-pool-refuses-hdel.md) | A full pool refuses `HDEL` on old hashes | Not for hashes of a megabyte in a small pool |
+| [B293](B293-import-gives-up-on-long-read.md) | `import` cannot copy a collection that takes over 6 s to read | Not for streams, or collections that keep changing |
+| [B351](B351-sharded-messages-twice.md) | ioredis gets sharded messages twice after a join | Still possible for about 100 ms |
+| [B353](B353-cluster-client-counts-database-thrice.md) | Cluster clients count a numbered database once for each node | Only node-redis and GLIDE are refused |
+| [B357](B357-a-replaced-export-overwrites.md) | An export that wakes overwrites a standby in use | Libraries, and keys that were absent |
+| [B405](B405-import-reads-huge-ranges.md) | An import held 4,096 members at once, however long | Not for long members behind short ones |
+| [B406](B406-tests-assume-a-quick-machine.md) | Tests that assumed a quick machine | Five tests still fail on starved cores |
+| [B439](B439-saved-script-loses-reply.md) | Another key's refusal destroyed a saved script's reply | Not if the script's own channel is out of reach |
+| [B442](B442-redis-rs-resends-pipeline.md) | redis-rs applied a pipeline's writes twice | Writes are safe. A message beside a `MOVED` is not |
+| [B444](B444-celery-exits-after-outage.md) | A Celery worker exited for good after an outage of 5 s | Not for a worker with a write in flight |
+
+## Fixed
+
+B194, B356, B362 and B366 went with `export --resume`, which was dropped.
+
+| Bug | What happened |
+|---|---|
+| [B193](B193-import-from-itself.md) | An import from its own destination |
+| [B194](B194-resume-erases-a-standby.md) | A resumed export erases a standby |
+| [B195](B195-a-plain-copy-damages-its-original.md) | A copy of a pool's directories damages the original |
+| [B196](B196-read-past-a-deadline.md) | A key is read past its deadline after a clock steps back |
+| [B200](B200-new-field-inherits-deadline.md) | A new field takes the deadline of a hash whose fields had all expired, and is deleted with it |
+| [B201](B201-long-reply-is-lost.md) | Through a gateway, a pop with a long reply loses its element when one compute node is killed |
+| [B203](B203-node-redis-commits-unwatched.md) | Default node-redis commits a watched transaction unchecked when its gateway dies |
+| [B204](B204-denied-name-loses-watch.md) | A client named `watch:…` commits unchecked if its user may not run `CLIENT` |
+| [B205](B205-refused-function-is-overtaken.md) | A refused `FCALL` is overtaken by later writes, and a refused `EXEC` with one drops its watch |
+| [B206](B206-restore-deletes-functions.md) | `restore` and `export` delete the destination's own functions |
+| [B207](B207-only-missing-skips-functions.md) | `restore --only-missing` leaves out all functions, and exits 0 |
+| [B208](B208-import-from-tenure-skips-databases.md) | `import` from a Tenure leaves out databases 1 to 15, and exits 0 |
+| [B209](B209-a-copy-ruins-its-original.md) | A copy of a pool displaces or corrupts the original, also where the manual says that it cannot (B190) |
+| [B211](B211-twins-split-one-copy.md) | A pool of one copy splits when two copies of a directory start together (B103) |
+| [B212](B212-damage-taken-for-the-journals-end.md) | Damage over a journal's last batches is taken for its end, with no word |
+| [B213](B213-deaf-on-an-isolated-node.md) | Subscribers of an isolated node miss messages, and stay connected |
+| [B214](B214-events-stop-after-restore.md) | Subscribers miss events after `restore --overwrite` |
+| [B215](B215-refused-library-breaks-old-one.md) | A failed `FUNCTION LOAD REPLACE` removes the old functions |
+| [B216](B216-import-mixes-up-prefixed-keys.md) | `import` mixes up keys that look like a numbered database's, and exits 0 |
+| [B217](B217-import-misses-swap-after-reset.md) | `import --follow` misses a `SWAPDB` behind `CONFIG RESETSTAT`, and exits 0 |
+| [B218](B218-epochs-run-out.md) | The 766th `accept-loss` leaves a pool that can never be served |
+| [B220](B220-subscriber-writes-twice.md) | A node's death applies a subscriber's writes twice |
+| [B221](B221-stop-cuts-blocked-pipeline.md) | A clean stop cuts a pipeline that ends in a blocking command, and its writes apply twice |
+| [B223](B223-saved-transaction-says-try-again.md) | A saved transaction with a `PUBLISH` says `TRYAGAIN … nothing was changed` |
+| [B225](B225-read-fails-next-write.md) | Through a gateway, a valid write fails for the reads ahead of it |
+| [B227](B227-deletion-lands-after-final-error.md) | A `DEL` over several slots is told that it will not be applied later, and then is |
+| [B228](B228-refused-setting-takes-effect.md) | `CONFIG SET` is told that nothing changed, and the setting has changed |
+| [B229](B229-message-passes-refused-write.md) | A `PUBLISH` goes out although the write before it was refused |
+| [B230](B230-abandoned-load-lands-late.md) | An abandoned `FUNCTION LOAD` undoes its client's later `FUNCTION DELETE` |
+| [B231](B231-null-while-out-of-reach.md) | A blocked client gets null while its key is out of reach, even if it has a job |
+| [B232](B232-expired-overtakes-writes.md) | A key's `expired` overtakes the events of its earlier writes |
+| [B233](B233-events-differ.md) | Twenty cases have false or missing events, and the catalog has its own |
+| [B234](B234-publish-counts-nobody.md) | `PUBLISH` and `PUBSUB NUMSUB` count no subscriber during a move |
+| [B236](B236-limited-trim-never-trims.md) | `MAXLEN ~` with a `LIMIT` under 100 never trims |
+| [B237](B237-failed-watch-commits.md) | A `WATCH` that gets `CROSSSLOT` does not spoil its transaction |
+| [B238](B238-two-names-one-key.md) | Two names are one key in a numbered database |
+| [B239](B239-read-in-wrong-protocol.md) | A read is answered in the wrong protocol after its owner fails |
+| [B240](B240-lua-differs.md) | Lua differs from Valkey's in seven ways that the manual does not list |
+| [B241](B241-geo-misses-the-edge.md) | Geo searches miss members at longitude 180 |
+| [B242](B242-subscribers-have-no-type.md) | `CLIENT KILL TYPE normal` closes subscribers |
+| [B243](B243-catalog-is-a-key.md) | A user that may not change libraries rewrites them, and so runs its code as other users |
+| [B244](B244-half-of-the-access.md) | `HGETEX` and three stream commands need only half of the access that they use, as in Valkey |
+| [B245](B245-request-breaks-channel.md) | One request within the limits breaks the channel that all of a front's clients share |
+| [B246](B246-listing-crashes-gateway.md) | One pipeline with `TENURE.SCAN` makes a gateway panic if its owner fails |
+| [B248](B248-expired-fields-keep-their-room.md) | Expired fields are never removed in bulk. They fill the pool, and bar reads |
+| [B249](B249-the-order-slept-after-a-power-cut.md) | After a power cut that kills one memory node, the standing order never acts |
+| [B250](B250-a-third-node-never-rejoined.md) | In a pool of three, a node that was given up never rejoins |
+| [B251](B251-puts-took-the-room-of-a-repair.md) | A node does not rejoin if the pool fills during its repair |
+| [B252](B252-the-order-kept-a-hung-disk.md) | The order keeps a hung disk, and gives up its sound partner |
+| [B253](B253-idle-runs-on-a-stopped-node.md) | While an added node is down, another machine's reboot stops keys |
+| [B254](B254-an-empty-and-smaller-node.md) | A node that returns empty and smaller is neither replaced nor given up |
+| [B256](B256-paused-forwarder-keeps-room.md) | Nodes that pause while they forward large writes hang the owner's other callers |
+| [B257](B257-gateway-follows-stale-node.md) | A gateway goes on following a node that has lost the keepers |
+| [B258](B258-full-node-refuses-gateways.md) | A node that is full of clients refuses gateways, and keeps its keys |
+| [B259](B259-patterns-stop-a-gateway.md) | Beyond 8,192 patterns in the cluster, a gateway's subscribers and blocked clients hang |
+| [B260](B260-wrong-type-swallows-wake-ups.md) | One waiter's `WRONGTYPE` stops the other waiters of its list |
+| [B261](B261-blocked-subscriber-hears-nothing.md) | A RESP3 subscriber hears nothing while it is blocked |
+| [B262](B262-subscribe-never-answered.md) | With no node up, `SUBSCRIBE` is never answered |
+| [B265](B265-hash-cannot-be-listed.md) | A hash of a few hundred large fields cannot be listed |
+| [B267](B267-readers-hold-up-cut-over.md) | The cut-over of `export --follow` never ends while hashes with expiring fields are read |
+| [B268](B268-patterns-stall-node.md) | Pub/sub stalls a node for up to 10 s, or gets it deposed |
+| [B269](B269-msetex-with-events-stops-node.md) | One `MSETEX` with events on, or a huge `SRANDMEMBER`, stalls a node |
+| [B270](B270-gateway-tries-silent-nodes-in-turn.md) | A gateway spends up to 2 s on each silent node before it asks a live one |
+| [B272](B272-hot-large-key-closes-readers.md) | A hot key with a large value makes a gateway close its prompt clients |
+| [B273](B273-slow-scouts-hold-partition.md) | After a move, slow scripts on one key hold their partition's other keys for 7 s |
+| [B274](B274-queue-is-taken-for-outage.md) | A queue of slow commands is taken for an outage, and its whole partition is refused |
+| [B276](B276-pause-refuses-bulk-load.md) | A gateway's pause of 0.2 s refuses the rest of a bulk load |
+| [B277](B277-distant-gateway-never-writes.md) | A distant gateway can never write a key that others write |
+| [B278](B278-gateway-refuses-after-two-seconds.md) | A gateway refuses after 2.1 s, not 3 s |
+| [B279](B279-tls-cuts-last-replies.md) | Over TLS, `QUIT` cuts off a slow reader's last replies |
+| [B280](B280-tls12-wears-out.md) | A busy TLS 1.2 connection is closed in mid-reply after 2^24 records |
+| [B281](B281-old-hashes-run-out-of-time.md) | Transactions on large old hashes run out of time, every time |
+| [B282](B282-old-hashes-outgrow-the-pool.md) | Old hashes grow by up to half once changed, and fill a pool that was sized by the manual |
+| [B284](B284-tools-commands-changed.md) | Three documented commands changed, with no step in the changelog |
+| [B285](B285-a-drained-node-erased-its-disk.md) | A node that was drained after it was given up still erases its disk |
+| [B286](B286-the-order-was-late.md) | The order waits two and a half times as long for a silent node |
+| [B287](B287-expired-comes-late.md) | `expired` can come five lifetimes late |
+| [B288](B288-waiters-out-of-order.md) | Blocked clients are not served in order of arrival |
+| [B289](B289-drained-sets-keep-room.md) | Drained sets keep a quarter of their room |
+| [B290](B290-random-members-refused.md) | `SPOP 50000` of a set of 1.4 MB is over the budget |
+| [B291](B291-similar-strings-stop-scripts.md) | A script that reads many similar strings takes quadratic time, and is refused |
+| [B292](B292-import-leaves-out-fading-hash.md) | `import` can never copy a hash whose fields expire steadily |
+| [B294](B294-export-stops-at-expired-hash.md) | `export` fails when a large hash's fields all expire meanwhile |
+| [B295](B295-export-stops-at-moved-function.md) | `export --follow` fails when a function moves to another library |
+| [B296](B296-export-lets-connections-idle.md) | It also fails if its first copy outlasts Valkey's `timeout` |
+| [B297](B297-move-memory-does-not-wait.md) | `move-memory --wait` does not wait while all memory nodes are starting |
+| [B310](B310-two-renamings-both-succeed.md) | Two renamings at once both succeed |
+| [B330](B330-damaged-receipt-runs-twice.md) | A damaged sheet of receipts lets a write run twice |
+| [B340](B340-scans-show-staging-keys.md) | Scans show staging keys |
+| [B341](B341-late-write-in-numbered-database.md) | A gateway skips its wait for a hang-up in numbered databases |
+| [B342](B342-import-keeps-expired-key.md) | An import revives an expired key |
+| [B350](B350-detained-write-stalls-slot.md) | Pipelines that read and then write stall a database |
+| [B352](B352-key-rules-depose-node.md) | A large request under many wildcard rules stalls its node |
+| [B354](B354-bullmq-flow-is-refused.md) | BullMQ cannot add a flow of 1,000 jobs |
+| [B355](B355-large-catalog-stalls-nodes.md) | A large catalog stalls nodes at each change |
+| [B356](B356-a-loss-empties-the-standby.md) | An export deletes lost keys from its standby |
+| [B358](B358-a-loss-mixes-up-fields.md) | After `accept-loss`, fields have other fields' values |
+| [B359](B359-an-earlier-gateway-garbles-replies.md) | A gateway of 65813d0e misreads new owners |
+| [B360](B360-a-hash-of-two-releases-counts-as-damaged.md) | A hash that both releases changed counts as damaged |
+| [B361](B361-old-release-cannot-read-a-hash.md) | 65813d0e cannot read some new hashes |
+| [B362](B362-resume-empties-another-server.md) | A resumed export empties another Valkey |
+| [B363](B363-export-blesses-an-emptied-standby.md) | An export exits 0 after its destination accepted a loss |
+| [B364](B364-old-moves-bar-starts.md) | Old moves keep compute nodes from starting |
+| [B365](B365-resumed-overwrite-keeps-values.md) | The manual resumes `restore --overwrite` wrongly |
+| [B366](B366-resume-refused-after-failover.md) | An export cannot resume after a failover |
+| [B367](B367-long-reads-stall-partition.md) | Long reads ahead of writes stall a partition |
+| [B368](B368-waiting-write-holds-a-database.md) | A write that waits for its reads holds others' writes |
+| [B390](B390-tidying-wedges-a-full-pool.md) | Removing expired fields wedges a full pool |
+| [B391](B391-refused-watch-spoils-a-pool.md) | A refused `WATCH` fails an unrelated transaction |
+| [B392](B392-next-is-slow.md) | Lua's `next` is slow |
+| [B393](B393-oversized-watch-commits.md) | An oversized `WATCH` spoils nothing |
+| [B394](B394-review-of-a-segment-without-copies.md) | A node panics in a full pool |
+| [B395](B395-go-redis-resends-behind-server-command.md) | go-redis repeats a pipeline behind a refused server command |
+| [B396](B396-waiting-call-gets-its-prefix-twice.md) | A waiting call uses another key |
+| [B397](B397-saved-message-passes-refusal.md) | A transaction's message passes a refusal |
+| [B398](B398-import-cuts-a-growing-list.md) | An import cuts a list that grows |
+| [B399](B399-two-disks-lack-one-segment.md) | A test of an old and an empty disk failed on starved cores |
+| [B400](B400-woken-node-expires-late.md) | A node whose clocks stood still serves keys a little past their deadlines |
+| [B404](B404-carried-reads-fail-deletes.md) | In a full pool, deletes failed behind pipelined reads |
+| [B409](B409-doubt-delays-deadlines.md) | While the time was in doubt, requests with deadlines took a second |
+| [B411](B411-names-of-replaced-members.md) | Replaced members bar a start, if `--pool` has other names or proxies for them |
+| [B412](B412-accept-loss-stops-half-way.md) | `accept-loss` of two members stops half-way |
+| [B415](B415-given-up-job-loses-expiry.md) | A write that was given up loses an `expired` event |
+| [B416](B416-unknown-write-has-no-event.md) | A write of unknown outcome lands with no event |
+| [B420](B420-blocked-consumer-comes-back.md) | A blocked `XREADGROUP` brought back a deleted consumer |
+| [B422](B422-waiters-refused-one-by-one.md) | In a long outage, one key's blocked clients were refused one at a time |
+| [B424](B424-ioredis-that-resends-nothing-is-deaf.md) | After an outage, an ioredis that resends nothing never heard again |
+| [B430](B430-narrow-link-ends-channel.md) | A large request or reply never crosses a narrow link |
+| [B434](B434-steady-orders-lose-their-channels.md) | Nodes that forward large writes over one narrow link lose their channels |
+| [B435](B435-added-members-are-barred.md) | Two dead addresses in `--pool` barred members that had been added |
+| [B436](B436-ioredis-deaf-for-good.md) | After an outage, an ioredis subscriber never heard again |
+| [B437](B437-served-after-a-fork-was-found.md) | A compute node served keys after it had found a second pool |
+| [B438](B438-held-message-passes-refusal.md) | A saved message passed one that was refused while both waited |
+| [B440](B440-the-order-sleeps-beside-a-dead-machine.md) | The standing order never acted beside a dead machine of two members |
+| [B441](B441-redis-rs-manager-commits-unwatched.md) | redis-rs's `ConnectionManager` committed a watched transaction unchecked |
+| [B443](B443-gateway-forgets-dead-nodes.md) | A gateway never dialled a node that was dead at its last news |
+| [B445](B445-subscription-overtakes-publish.md) | `SUBSCRIBE` and `UNSUBSCRIBE` overtook their connection's earlier `PUBLISH` |
+| [B446](B446-keyless-work-waits-for-slot-zero.md) | Through a gateway, work without keys waited for the owner of slot 0 |
+| [B447](B447-refusal-sticks.md) | After one refused pattern, valid subscriptions got its error |
+| [B448](B448-message-passes-refused-transaction.md) | A `PUBLISH` passed the message of a refused transaction that wrote no key |
+
+## What the fixes still lack
+
+| What | For |
+|---|---|
+| An independent attempt to break them | B195, B209, B257, B268, B271, B273, B287, B291, B352, B354, B357, B391, B409, B412, B415, B420, B430, B434, B443, B446 to B448 |
+| Their own test seen to fail without the fix | Some tests of B200, B201, B209 to B211, B227, B247, B251, B285, B355, B359, B360 and B363; those of B279 and B280 |
+| A test that CI runs | B269, B390, B394, B398, B404, B409, B412, B434; B268's fan-out |
+| A place in the simulator | S55, S57, S75 to S77, S81 to S83, S112 to S117; a sabotage of C40 |
+| A test that kills the server at each point of a watch | The libraries that S70 allows |
+
+## Narrowed promises
+
+| Promise | Verdict |
+|---|---|
+| N4, a watch that commits unchecked | Fixed for every library that gives its name, except redis-py with a health check and a password. [The proof for the rest](B20-watch-commits-unwatched.md) |
+| N5, refused watches | Wider, for N4's sake |
+| N6, a disk lost in `migrate`, and snapshots | Impossible: see the files of B16 and K6 |
+| N7, another pool, and twins | Twins are fixed (B211). For unnamed pools, see [the proof](../naming-a-pool.md) |
+| N8, a cluster that follows its copy | Partly fixed (B190, B209) |
+| N17, reads that get `UNKNOWN` | Fixed where receipts lacked room (B201). The rest is not reached |
+| N20 | The empty hash (B200) and staging keys (B340) are fixed, and the budget partly (B263 to B266). `PUBLISH` in scripts is open (B421) |
+| N26 | The hung disk and the returning node are fixed (B250 to B252). The rest is not reached |
+| All others of N1 to N28, and the other rows of the known issues | Not reached |
+
+## Leads
+
+- A refusal for being busy that is saved in a receipt would be replayed without barring anything.
+- Reloading an unchanged library now writes the catalog, so it may get `OOM` in a full pool. Beside 48 such clients, a real load waited 1.7 s.
+- redis-py's `ClusterPubSub` had not recovered 18 s after a leave, and GLIDE's subscribers missed messages after one.
+- Full pools refused a few deletes and reads under a recorded load.
+- Tests give `init` too little time when dozens of clusters start at once on a busy disk.
+- After a refused subscription, the counts in later replies can be too high, and a `SUBSCRIBE` that is pipelined with its `UNSUBSCRIBE` may get the limit's error.
+- In one run in a full pool, 2 of 191 `ZPOPMIN 40` got `OOM`.
+- One push for 100 blocked clients took 2 to 3 s on a slow pool, against 0.3 s before B288's fix.
+- Full pools gave waits of up to 10 s under faults, on an overloaded machine.
+- With data at 79% of the room, where the manual allows 80%, the standing order did not act within 48 s.
+- One `BLPOP` of 65,000 keys closed a subscriber in 3 tries of 8.
+- With one of S18's or S54's sabotages, some seed looks for a receipt for ever. 400 sound runs of that drill do not.
+- [Older leads](leads.md).
