@@ -6,4 +6,5 @@
 - **Fix.** T18. The links give the bytes of any range. Long values' lengths are stored nowhere, so a copy is chosen only if it fits whatever they are, or if no other way fits.
 - **Test.** `a_range_is_removed_within_the_budget_if_any_way_fits` in `tenure-collections`.
 - **Cost.** Keeping a few of up to 170,000 long elements now deletes the others' pages at once, which is a longer turn than the copy was.
-- **Left.** A trim that neither way can do, such as from 400,000 entries of 1.5 KB to 100,000, must still go in steps.
+- **Left.** A trim that neither way can do must still go in steps (`large_removal_is_refused`: half of 400,000 elements of 1.1 KB). Each long value's page needs a tombstone in the command's one batch, and the store cannot pause while it stages those.
+  Leaving them to the reaper needs a grave for part of a collection, and so a new level. That was not built.

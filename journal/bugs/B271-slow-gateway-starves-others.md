@@ -6,4 +6,4 @@
 - **Fix.** S110: [each caller has a share](../callers-shares.md). The other client now waited at most 0.15 s.
 - **Test.** `a_gateway_that_reads_slowly_holds_up_no_other_user_of_its_key`; the drill `slow-callers`, and its sabotage S110.
 - **Cost.** A request that finds its caller's share full is executed twice.
-- **Left.** One reply of over 48 MiB still shuts the outlet for long replies until it has left. A write or a script that waits for its share keeps its keys meanwhile.
+- **Left.** One reply of over 48 MiB still shuts the outlet for long replies until it has left: `huge_reply_holds_others` waited 14 s. A write or a script that waits for its share keeps its keys meanwhile.

@@ -42,6 +42,7 @@ const SABOTAGES: &[&str] = &[
     "S11.own_clock",
     "S11.paused",
     "S111",
+    "S123",
     "S12.final",
     "S15",
     "S15.giver",

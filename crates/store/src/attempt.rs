@@ -51,6 +51,7 @@ struct Execution {
     impact: Impact,
     meter: Meter,
     progress: Option<Box<dyn Any>>,
+    first_us: OnceCell<u64>,
 }
 
 impl<O: Operation> Run<O> {
@@ -77,12 +78,17 @@ impl<O: Operation> Run<O> {
         self.pass_outlet(bytes).await;
         let (timing, mut spent) =
             (Timing { time: clock.time(), at: now(), origin_ms: Cell::new(None) }, Spent::default());
-        let Execution { mut changes, pages, impact, meter, .. } = loop {
+        let Execution { mut changes, pages, impact, meter, first_us, .. } = loop {
+            let knew_told_time = self.ownership.knows_told_time.get();
             let mut execution = self.execute(&mut held, &timing, &mut spent).await?;
-            if !execution.pages.has_missed() {
+            if execution.pages.has_missed() {
+                hooks::probe("store: a job lacked a page, and was executed again");
+            } else if knew_told_time || !self.has_stepped_back(execution.first_us.get()).await? {
                 break execution;
+            } else {
+                // It is not the job's fault that it runs twice.
+                spent.running = Duration::ZERO;
             }
-            hooks::probe("store: a job lacked a page, and was executed again");
             self.with_job(|job| job.work.forget_reply());
             self.pin(execution.pages.take_missed(), &mut held, 0).await?;
         };
@@ -109,7 +115,15 @@ impl<O: Operation> Run<O> {
             origin: timing.origin_ms.get().map(|unix_ms| Origin { at: timing.at, unix_ms }),
             settlement: self.settle(&changes, pages, &mut held, meter.bytes()).await?,
         };
-        Ok(Executed { changes, charge: self.charge.take(), own_bytes: meter.own_bytes, effects })
+        let tells_time = first_us.get().is_some();
+        Ok(Executed { changes, charge: self.charge.take(), own_bytes: meter.own_bytes, effects, tells_time })
+    }
+
+    /// S123. Whether an execution has read a `TIME` that an earlier owner had passed.
+    async fn has_stepped_back(&self, first_us: Option<&u64>) -> Result<bool, Stop> {
+        let Some(&first_us) = first_us else { return Ok(false) };
+        let told_us = Box::pin(self.ownership.inherit_told_time(&self.partition)).await;
+        Ok(first_us <= told_us.map_err(|error| Stop::Refused(error.into()))?)
     }
 
     /// From the start, in as many slices as it takes.
@@ -129,6 +143,7 @@ impl<O: Operation> Run<O> {
             impact: Impact::default(),
             meter,
             progress: None,
+            first_us: OnceCell::new(),
         };
         loop {
             if spent.running >= BUDGET_TIME {
@@ -155,7 +170,7 @@ impl<O: Operation> Run<O> {
 
     fn execute_slice(
         &self,
-        Execution { mut changes, pages, impact, meter, progress }: Execution,
+        Execution { mut changes, pages, impact, meter, progress, first_us }: Execution,
         (stored, firsts): (&[Stored<'_>], &[u32]),
         held: &Held<'_>,
         timing: &Timing,
@@ -183,6 +198,7 @@ impl<O: Operation> Run<O> {
             clock: &shared.clock,
             time: timing.time.into(),
             origin_ms: &timing.origin_ms,
+            first_us: &first_us,
             shelf: &shelf,
             pages,
             impact,
@@ -192,7 +208,7 @@ impl<O: Operation> Run<O> {
         lines.job_mut(self.position).work.execute(&mut keys);
         let Keys { pages, impact, meter, progress, .. } = keys;
         ownership.note_page_hits(cache);
-        Execution { changes, pages, impact, meter, progress }
+        Execution { changes, pages, impact, meter, progress, first_us }
     }
 
     /// S19: finds out which heads the changes replace, and what becomes of their pages.

@@ -49,6 +49,7 @@ pub(crate) struct Executed {
     pub charge: Option<Charge>,
     pub own_bytes: usize,
     pub effects: Effects,
+    pub tells_time: bool,
 }
 
 impl Executed {
@@ -126,12 +127,15 @@ impl<O: Operation> Ownership<O> {
     ) -> Dependency {
         let before = queues.staged.bytes;
         queues.staged.reserve(executed.changes.len());
-        let dependency =
+        let mut dependency =
             if executed.writes() && self.stage(queues, job, &mut executed.changes, executed.effects) {
                 Dependency::Staged
             } else {
                 queues.newest_batch(job)
             };
+        if executed.tells_time && job.refusal.is_none() {
+            dependency = self.stage_told_time(queues);
+        }
         if let Some(mut charge) = executed.charge {
             charge.shrink_to(executed.own_bytes + 2 * queues.staged.bytes.saturating_sub(before));
             match dependency {

@@ -169,7 +169,7 @@ impl<O: Operation> Ownership<O> {
             return Err(Delay::Costly);
         }
         let expired = view.remove_expired(stored, changes);
-        let (clock, origin_ms) = (&*self.shared.clock, &Cell::new(None));
+        let (clock, origin_ms, first_us) = (&*self.shared.clock, &Cell::new(None), &OnceCell::new());
         if time.get().is_some() && !clock.is_confirmed(job.arrived) {
             return Err(Delay::Time);
         }
@@ -206,6 +206,7 @@ impl<O: Operation> Ownership<O> {
             clock,
             time,
             origin_ms,
+            first_us,
             shelf: &shelf,
             pages: PageWork::default(),
             impact: Impact::default(),
@@ -218,7 +219,9 @@ impl<O: Operation> Ownership<O> {
             // The job's lines do not guard the pages of a head that is being replaced.
             return Err(if precedes { Delay::Costly } else { Delay::Pages(keys.pages.take_missed()) });
         }
+        let tells_time = first_us.get().is_some();
         if keys.progress.is_some()
+            || tells_time && !self.knows_told_time.get()
             || keys.meter.put_bytes > CHEAP_BYTES
             || self.shared.outlet.bars(|| work.reply_bytes())
         {
@@ -232,6 +235,9 @@ impl<O: Operation> Ownership<O> {
         // A batch confirms the time that its lifetimes count from.
         if has_used_time && (is_unchanged || origin_ms.get().is_none()) && !clock.is_confirmed(job.arrived) {
             return Err(Delay::Time);
+        }
+        if is_unchanged && tells_time {
+            return Ok(self.stage_told_time(queues));
         }
         if is_unchanged {
             return Ok(if hooks::sabotaged("S4.dependent") { Dependency::None } else { dependency });
@@ -250,6 +256,9 @@ impl<O: Operation> Ownership<O> {
             replaced_bytes: changed(changes).filter_map(|at| Some(stored[at].entry?.value.len())).sum(),
         };
         let is_staged = self.try_stage(queues, cached.values, job, (changes, pages), effects)?;
+        if tells_time && job.refusal.is_none() {
+            return Ok(self.stage_told_time(queues));
+        }
         Ok(if is_staged { Dependency::Staged } else { dependency })
     }
 

@@ -79,6 +79,8 @@ pub struct Keys<'a> {
     pub(crate) time: OnceCell<Time>,
     /// What `now_ms` returned, if it was called.
     pub(crate) origin_ms: &'a Cell<Option<u64>>,
+    /// What `next_us` first returned, if it was called.
+    pub(crate) first_us: &'a OnceCell<u64>,
     /// What holds each stored value, for a costly job. Otherwise empty.
     pub(crate) gathered: &'a [Option<Value>],
     /// Only a costly job has one. It has the values of the keys that come after those in `stored`.
@@ -99,9 +101,11 @@ impl Keys<'_> {
         self.time().latest_ms
     }
 
-    /// As [`Keys::now_ms`], in microseconds that rise with each call.
+    /// As [`Keys::now_ms`], in microseconds that rise with each call. The operation then waits for a batch (S123).
     pub fn next_us(&self) -> u64 {
-        self.clock.refine(self.now_ms())
+        let unix_us = self.clock.refine(self.now_ms());
+        self.first_us.get_or_init(|| unix_us);
+        unix_us
     }
 
     pub fn has_passed(&self, deadline_ms: u64) -> bool {

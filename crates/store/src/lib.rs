@@ -54,6 +54,7 @@ mod staging;
 mod stats;
 mod store;
 mod tidying;
+mod told_time;
 mod upkeep;
 mod versions;
 mod view;

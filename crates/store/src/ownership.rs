@@ -50,6 +50,8 @@ pub(crate) struct Ownership<O> {
     pub cycling: Cell<bool>,
     /// S49: a full pool has had every segment searched for expired fields.
     pub has_reviewed_all: Cell<bool>,
+    /// See [`crate::told_time`].
+    pub knows_told_time: Cell<bool>,
     pub resuming: Cell<bool>,
     /// A handover is waiting for the running cycle, so no other may start.
     pub cycles_barred: Cell<bool>,
@@ -159,6 +161,7 @@ impl<O: Operation> Ownership<O> {
             committing: Cell::new(false),
             cycling: Cell::new(false),
             has_reviewed_all: Cell::new(false),
+            knows_told_time: Cell::new(false),
             resuming: Cell::new(false),
             cycles_barred: Cell::new(false),
             is_last_batch: Cell::new(false),

@@ -4,10 +4,8 @@ Right: `TIME` stays quick. --control has right clocks.
 """
 
 import statistics
-import struct
 import time
 import timeit
-import uuid
 
 from harness.checks import judge
 from harness.cluster import Cluster
@@ -16,13 +14,7 @@ from harness.script import main
 
 
 def case(lab, control):
-    shim, machines = lab.shim("clock"), []
-    for offset in (0 if control else 5000, 0, 0):
-        folder = lab.folder / f"machine-{len(machines)}"
-        folder.mkdir()
-        (folder / "boot-id").write_text(f"{uuid.uuid4()}\n")
-        (folder / "offset").write_bytes(struct.pack("q", offset))
-        machines.append({"LD_PRELOAD": shim, "MACHINE": str(folder)})
+    machines = lab.machines(0 if control else 5000, 0, 0)
 
     class Machines(Cluster):
         def node(self, words, listen):

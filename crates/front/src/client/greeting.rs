@@ -1,14 +1,14 @@
 //! Fingerprints: what a connection's first requests show of its library. No other file looks at them.
 //!
 //! They tell which clients may watch (S70). They also give some clients the name that they leave out: iovalkey
-//! and ioredis 5.4 declare none, go-redis may be told not to, and redis-rs declares one for both its clients.
+//! and ioredis 5.4 declare none, go-redis and redis-rs may be told not to, and redis-rs declares one for both its clients.
 //!
 //! Libraries ignore the errors that their greetings get. So what a request declares counts even if it is refused.
 
 use tenure_commands::ServerCommand::{self, Auth, Client, Hello, Info, Ping, ReadMode, Select};
 use tenure_resp::Request;
 
-use super::quirks::{self, BLOCKING_REDIS_RS, IOREDIS, NAMELESS_GO_REDIS, Quirks};
+use super::quirks::{self, BLOCKING_REDIS_RS, IOREDIS, NAMELESS_GO_REDIS, NAMELESS_REDIS_RS, Quirks};
 use super::{Connection, Session};
 
 const WATCHERS_PREFIX: &str = "watch:";
@@ -43,6 +43,8 @@ pub struct Greeting {
     has_version: bool,
     /// As go-redis's does, whatever its options.
     begins_with_lower_hello: bool,
+    /// As redis-rs's cluster client does, whatever its options. Tenure's tools check only before they log in.
+    checks_after_login: bool,
     /// The client has asked for a name that begins with `watch:`.
     always_watches: bool,
     /// It has given its library such a name.
@@ -85,6 +87,7 @@ impl Greeting {
             Habit::GreetsAsIoredis if self.library.is_empty() => IOREDIS,
             Habit::ChecksTwice if self.is(&["redis-rs"]) => BLOCKING_REDIS_RS,
             _ if self.library.is_empty() && self.begins_with_lower_hello => NAMELESS_GO_REDIS,
+            _ if self.library.is_empty() && self.checks_after_login => NAMELESS_REDIS_RS,
             _ => &self.library,
         }
     }
@@ -103,6 +106,8 @@ impl Greeting {
         }
         self.requests += 1;
         self.begins_with_lower_hello |= earlier == 0 && request.argument(0) == b"hello";
+        self.checks_after_login &= command != Auth;
+        self.checks_after_login |= matches!(request.argument(0), b"PING" | b"READONLY");
         self.habit = match (self.habit, &Vec::from_iter(request.arguments_from(0).take(3))[..]) {
             (Habit::Unknown, [b"PING"]) if earlier == 0 => Habit::ChecksHealth,
             (Habit::Unknown, [b"info"] | [b"client", b"MAINT_NOTIFICATIONS", _] | [b"hello", _, b"AUTH"]) => {

@@ -44,25 +44,38 @@ pub enum Quirk {
     PipelinesBySlot,
     /// The same, but it spreads a pipeline over the nodes. The same test.
     PipelinesByNode,
-    /// Its cluster client can select a database, and adds up what the nodes say of it. `a_library_that_adds_up`.
-    SelectsOnEachNode,
+    /// Its cluster client cannot select a database, so one that has selected asks only one node. `a_client_that_adds_up`.
+    SelectsOnOneNode,
 }
 
 pub const IOREDIS: &str = "ioredis";
 pub const BLOCKING_REDIS_RS: &str = "redis-rs, blocking";
 pub const NAMELESS_GO_REDIS: &str = "nameless go-redis";
+pub const NAMELESS_REDIS_RS: &str = "nameless redis-rs";
 
 /// A library has the first row that its name begins with.
-const LIBRARIES: [(&[&str], &[Quirk]); 9] = [
-    (&["redis-py", "valkey-py"], &[HasFewTries, ResendsWholePipelines, TimesEachReply, KnowsOnlyLoading]),
-    (&["go-redis"], &[HasFewTries, ResendsWholePipelines, ResendsBehindRefusals, ScansByPool, KeepsItsMap]),
-    (&[NAMELESS_GO_REDIS], &[ResendsBehindRefusals]),
-    (&[IOREDIS, "iovalkey"], &[ScattersRedirects, ForgetsNodes, SendsScriptsOnce]),
+const LIBRARIES: [(&[&str], &[Quirk]); 11] = [
     (
-        &["node-redis"],
-        &[ScattersRedirects, ScansInOrder, FailsLeaversRequests, PipelinesBySlot, SelectsOnEachNode],
+        &["redis-py"],
+        &[HasFewTries, ResendsWholePipelines, TimesEachReply, KnowsOnlyLoading, SelectsOnOneNode],
     ),
-    (&["glide"], &[ScattersRedirects, ScansFromFirstSlot, SelectsOnEachNode]),
+    (&["valkey-py"], &[HasFewTries, ResendsWholePipelines, TimesEachReply, KnowsOnlyLoading]),
+    (
+        &["go-redis"],
+        &[
+            HasFewTries,
+            ResendsWholePipelines,
+            ResendsBehindRefusals,
+            ScansByPool,
+            KeepsItsMap,
+            SelectsOnOneNode,
+        ],
+    ),
+    (&[NAMELESS_GO_REDIS], &[ResendsBehindRefusals]),
+    (&[NAMELESS_REDIS_RS], &[ResendsAroundRefusals]),
+    (&[IOREDIS, "iovalkey"], &[ScattersRedirects, ForgetsNodes, SendsScriptsOnce]),
+    (&["node-redis"], &[ScattersRedirects, ScansInOrder, FailsLeaversRequests, PipelinesBySlot]),
+    (&["glide"], &[ScattersRedirects, ScansFromFirstSlot]),
     (&[BLOCKING_REDIS_RS], &[AsksWhereRedirected, PipelinesByNode, ResendsAroundRefusals]),
     (&["redis-rs"], &[AsksWhereRedirected, ResendsAroundRefusals]),
     // These are here so as not to be taken for a renamed GLIDE or redis-rs.

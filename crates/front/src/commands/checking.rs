@@ -6,12 +6,11 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use tenure_commands::{Call, ServerCommand};
-use tenure_host::spawn;
 use tenure_users::{Check, Denial};
 
 use super::access;
+use super::common::park_until;
 use crate::client::Connection;
-use crate::replies;
 use crate::state::Front;
 
 /// The error, if the connection's user may not make the calls of its latest request. `Pending` if that takes a long check.
@@ -34,13 +33,8 @@ pub fn refusal(front: &Front, connection: &Connection, calls: &[Call]) -> Poll<O
 
 /// Runs `request` again once [`refusal`] is ready for `calls`.
 pub fn park(front: &Rc<Front>, connection: &Rc<Connection>, request: Call, calls: Vec<Call>) {
-    // A place that gets no bytes keeps the connection waiting.
-    let ticket = connection.reserve(0, false);
-    connection.park(request);
-    let (front, connection) = (front.clone(), connection.clone());
-    spawn(async move {
-        reach_verdict(&front, &connection, calls).await;
-        replies::answer(&front, &connection, ticket, Bytes::new());
+    park_until(front, connection, request, async |front, connection| {
+        reach_verdict(front, connection, calls).await
     });
 }
 

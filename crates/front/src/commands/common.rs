@@ -4,7 +4,9 @@ use std::fmt::Display;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use tenure_commands::Call;
 use tenure_commands::Rejection;
+use tenure_host::spawn;
 use tenure_resp::{Reply, Request};
 
 use crate::client::{Connection, Port};
@@ -54,4 +56,21 @@ pub fn subcommand(request: &Request) -> (Vec<u8>, Vec<&[u8]>) {
 
 pub fn unknown_subcommand(front: &Front, request: &Request) -> Bytes {
     front.encode_error(Rejection::unknown_subcommand(request))
+}
+
+/// Runs `request` again once `wait` has ended. Later requests wait behind it.
+pub fn park_until(
+    front: &Rc<Front>,
+    connection: &Rc<Connection>,
+    request: Call,
+    wait: impl AsyncFnOnce(&Rc<Front>, &Connection) + 'static,
+) {
+    // A place that gets no bytes keeps the connection waiting.
+    let ticket = connection.reserve(0, false);
+    connection.park(request);
+    let (front, connection) = (front.clone(), connection.clone());
+    spawn(async move {
+        wait(&front, &connection).await;
+        replies::answer(&front, &connection, ticket, Bytes::new());
+    });
 }

@@ -22,7 +22,7 @@ use crate::state::Front;
 const KEYS_PER_DELETE: u32 = 128;
 pub const PARTITIONS_AT_ONCE: usize = 32;
 const LISTED_ELSEWHERE: Bytes = Bytes::from_static(
-    b"-ERR to count or list a numbered database with this library, use a gateway or the any-key port\r\n",
+    b"-ERR another node holds this database; to count or list it, use a gateway or the any-key port\r\n",
 );
 const GIVEN_UP: Bytes = Bytes::from_static(b"-ERR its client may have given up on it\r\n");
 
@@ -138,16 +138,15 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
 
 /// Every map names a lister. But a client that forgets nodes may keep any one.
 pub async fn another_lists(front: &Front, connection: &Connection) -> Result<bool, Bytes> {
-    let has_selected = connection.session.borrow().has_selected();
-    let asks_each = if has_selected {
-        connection.has(Quirk::SelectsOnEachNode)
-    } else {
-        !connection.has(Quirk::ForgetsNodes)
-    };
-    match connection.port == Port::Cluster && asks_each && !front.backend.lists_keys().await {
-        // Its cluster client needs no keys from this node and its plain client needs all, and they look alike.
-        true if has_selected => Err(LISTED_ELSEWHERE),
-        is_elsewhere => Ok(is_elsewhere),
+    let partition = databases::partition_of(front, connection.session.borrow().database);
+    match partition {
+        _ if connection.port != Port::Cluster => Ok(false),
+        None => Ok(!connection.has(Quirk::ForgetsNodes) && !front.backend.lists_keys().await),
+        Some(partition) if is_mapped_here(front, partition) || connection.has(Quirk::SelectsOnOneNode) => {
+            Ok(false)
+        }
+        // A cluster client needs no keys from this node and a plain client needs all, and they look alike.
+        Some(_) => Err(LISTED_ELSEWHERE),
     }
 }
 

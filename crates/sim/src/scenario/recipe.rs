@@ -330,6 +330,7 @@ impl Recipe {
             "T10" => Recipe::Drill(Drill::ScatteredShrinking),
             "T11" | "T13" => Recipe::Drill(Drill::Pages),
             "S48" | "S49" | "S49.feed" => Recipe::Drill(Drill::UnreadFields),
+            "S123" => Recipe::Drill(Drill::EarlierHeir),
             "S51" => Recipe::Drill(Drill::RepeatedReading),
             "S11.field" => Recipe::Drill(Drill::ExpiredField),
             "S33.session" | "S33.place" | "S99" => Recipe::Drill(Drill::UndeclaredKeys),

@@ -17,10 +17,20 @@ impl Micros {
     pub fn next(self, unix_ms: u64, present_ms: u64, at: Instant) -> Micros {
         let carried_us = self.unix_us + (at - self.at).as_micros() as u64;
         let unix_us = carried_us.clamp(unix_ms * 1000, unix_ms * 1000 + 999);
-        // Clients also make deadlines of it, so it follows a time that has been set far back.
-        let was_set_back = present_ms + FAR_MS < self.unix_us / 1000;
-        Micros { unix_us: if was_set_back { unix_us } else { unix_us.max(self.unix_us + 1) }, at }
+        let least_us = if still_binds(self.unix_us, present_ms) { self.unix_us + 1 } else { 0 };
+        Micros { unix_us: unix_us.max(least_us), at }
     }
+
+    /// As if it had also made the reading `other_us`.
+    pub fn including(self, other_us: u64, present_ms: u64) -> Micros {
+        let binding = [self.unix_us, other_us].into_iter().filter(|&it| still_binds(it, present_ms));
+        Micros { unix_us: binding.max().unwrap_or(self.unix_us), ..self }
+    }
+}
+
+/// Clients also make deadlines of readings, so those follow a time that has been set far back.
+fn still_binds(reading_us: u64, present_ms: u64) -> bool {
+    reading_us / 1000 <= present_ms + FAR_MS
 }
 
 #[cfg(test)]

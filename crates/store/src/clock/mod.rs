@@ -132,6 +132,16 @@ impl Clock {
         if hooks::sabotaged("S73") { unix_ms * 1000 } else { self.micros.get().unix_us }
     }
 
+    /// The latest result of [`Clock::refine`].
+    pub(crate) fn last_us(&self) -> u64 {
+        self.micros.get().unix_us
+    }
+
+    /// S123. Counts another worker's result among the earlier ones.
+    pub(crate) fn go_on_from(&self, unix_us: u64) {
+        self.micros.update(|last| last.including(unix_us, self.time().latest_ms));
+    }
+
     fn work_out_time(&self, own_ms: u64) -> Time {
         if hooks::sabotaged("S11.own_clock") {
             return Time::exactly(own_ms);

@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use tenure_fleet::NodeId;
+use tenure_fleet::{Gateway, NodeId, Port};
 use tenure_resp::Value;
 
 use crate::support::*;
@@ -186,4 +186,27 @@ fn a_leaver_stays_for_a_node_redis_that_it_cannot_tell() {
     assert_eq!(moved_to(&quiet.call(&format!("GET {key}"))), survivor);
     drop(quiet);
     assert!(cluster.fleet.wait_for_exit(NodeId::Compute(1)).unwrap().success());
+}
+
+/// S113.
+#[test]
+fn a_nameless_client_that_checks_its_connection_as_redis_rs_does_is_not_asked_to_repeat_a_write() {
+    let mut cluster = Cluster::start(1, 1);
+    let gateway =
+        Gateway::start(&mut cluster.fleet, Port::reserve(0).unwrap(), &[], &Default::default()).unwrap();
+    cluster.fleet.kill(NodeId::Compute(0)).unwrap();
+    thread::scope(|scope| {
+        for (start, code) in [
+            ("PING;INCR a", "ERR"),
+            ("AUTH a;READONLY;INCR a", "ERR"),
+            ("PING;GET a", "TRYAGAIN"),
+            ("PING;AUTH a;INCR a", "TRYAGAIN"),
+        ] {
+            let mut wire = Wire::connect(gateway.address());
+            scope.spawn(move || {
+                let replies = wire.pipeline(&Vec::from_iter(start.split(';').chain(["GET b"]))).unwrap();
+                assert_eq!(error_code(replies.last().unwrap()), Some(code), "{replies:?}");
+            });
+        }
+    });
 }

@@ -229,3 +229,32 @@ pub async fn repeat_a_reading(cluster: &Rc<Cluster>) -> Result<(), String> {
     };
     select(pin!(set_back), pin!(expire)).await.factor_first().0
 }
+
+/// S123: a memory node's clock is ahead, and so an owner's that agrees with it is not outvoted. Its heir's is right.
+pub async fn move_to_an_earlier_time(cluster: &Rc<Cluster>) -> Result<(), String> {
+    const AHEAD_MS: i64 = 900;
+    let (mut script, world) = (Script::start(cluster).await?, &cluster.world);
+    let memory = cluster.memory_nodes()[0].process.borrow().clone().ok_or("it is down")?;
+    memory.clock.wall_skew_ms.set(AHEAD_MS);
+    for write in ["", "redis.call('INCR',KEYS[1]);"] {
+        let question = format!("EVAL {write}local\tt=redis.call('TIME');return(t[1]*1e6+t[2]) 1 {{a}}1");
+        let owner = cluster.compute_nodes()[0].clone();
+        owner.process.clock.wall_skew_ms.set(AHEAD_MS);
+        cluster.start_compute_node(None);
+        sleep(MARGIN).await;
+        let mut last_us = 0;
+        for round in 0..100 {
+            match script.call(&question).await? {
+                Value::Integer(unix_us) if unix_us > last_us => last_us = unix_us,
+                told => return Err(format!("TIME went from {last_us} to {told:?}")),
+            }
+            match round {
+                5 if world.dice.one_in(2) => owner.process.kill(world, Death::Kill),
+                5 => owner.leave(world),
+                _ => sleep(Duration::from_millis(20)).await,
+            }
+        }
+        owner.process.kill(world, Death::Kill);
+    }
+    script.call("DEL {a}1").await.map(drop)
+}

@@ -237,6 +237,8 @@ pub enum Drill {
     UnreadFields,
     /// A drill: a wall clock is set back to a reading that it has shown
     RepeatedReading,
+    /// A drill: a key on which scripts read `TIME` goes to an owner whose time is behind
+    EarlierHeir,
     /// A drill: a feed of changed keys is followed through crashes and moves, and then too late
     Feed,
     /// A drill: a user loses a right while its requests wait
@@ -265,6 +267,7 @@ impl Drill {
             Expiries | AbandonedLoad => None,
             ScatteredShrinking | ExpiredField | Feed | LostRight | CarelessClients => None,
             Relays | UnreadFields | RepeatedReading => None,
+            EarlierHeir => Some(2),
             Overlaps | GatewaysSearch => Some(2),
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove | Clones | PlainCopy | MixedCopies => Some(2),
             FoldedCopies | RestartBesideTheAbsent | RestartBesideTheRotten | ReturningMembers | LastRoot => {
@@ -332,6 +335,7 @@ impl Drill {
                 | Drill::StoppedClock
                 | Drill::ExpiredField
                 | Drill::RepeatedReading
+                | Drill::EarlierHeir
                 | Drill::UnreadFields
                 | Drill::Expiries
         ) {
@@ -414,6 +418,7 @@ impl Drill {
             Drill::StoppedClock => clocks::set_deadlines_after_a_pause(cluster).await,
             Drill::Feed => feeds::follow_a_feed(cluster).await,
             Drill::UnreadFields => clocks::end_unread_fields(cluster).await,
+            Drill::EarlierHeir => clocks::move_to_an_earlier_time(cluster).await,
             Drill::RepeatedReading => clocks::repeat_a_reading(cluster).await,
             Drill::ExpiredField => clocks::keep_fields_expired(cluster).await,
             Drill::Relays => relays::come_to_rest(cluster).await,

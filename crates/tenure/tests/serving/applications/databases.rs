@@ -4,10 +4,11 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
-use tenure_fleet::NodeId;
-use tenure_resp::{Value, write_request};
+use tenure_fleet::{Gateway, NodeId, Port};
+use tenure_resp::{SLOT_COUNT, Value, key_slot, write_request};
 
 use super::{send, ways_in, with_gateway, words};
+use crate::order::Takeover;
 use crate::support::{Cluster, Wire, bulk, encode, error_code, eventually, ok};
 
 fn call_with(wire: &mut Wire, before: &str, key: &[u8], after: &str) -> Value {
@@ -26,6 +27,7 @@ fn a_numbered_database_has_no_slots_on_any_way_in() {
     let refusal = main.call("MSET a 1 b 2");
     assert!(format!("{refusal:?}").contains("SELECT a database"), "{refusal:?}");
     for mut wire in ways_in(&mut cluster, &gateway).map(Wire::connect) {
+        assert_eq!(wire.call("CLIENT SETINFO LIB-NAME redis-py"), ok());
         for database in 1..16 {
             let commands = [
                 &format!("SELECT {database}"),
@@ -93,12 +95,35 @@ fn database_0_is_counted_alone_while_others_are_begun_and_written() {
     }
 }
 
+/// S64. The pool has one copy, so the catalog is out of reach for as long as its memory node is frozen.
 #[test]
-fn a_library_that_adds_up_the_nodes_answers_gets_no_numbered_database_twice() {
+fn a_database_gets_no_key_until_it_has_been_noted() {
+    let Takeover { mut cluster, .. } = Takeover::prepare(Duration::ZERO);
+    let gateway =
+        Gateway::start(&mut cluster.fleet, Port::reserve(0).unwrap(), &[], &Default::default()).unwrap();
+    let home = |database: u8| key_slot(database.to_string().as_bytes()) / (SLOT_COUNT / 2);
+    let select = format!("SELECT {}", (1..16).find(|&it| home(it) != home(16)).unwrap());
+    let last_reply = |commands: &[&str]| {
+        Wire::connect(gateway.address()).pipeline(&[&[&*select], commands].concat()).unwrap().pop().unwrap()
+    };
+    cluster.fleet.freeze(NodeId::Memory(home(16).into())).unwrap();
+    for write in [&["SET a 1"][..], &["MULTI", "SET a 1", "EXEC"], &["EVAL redis.call('SET','a',1) 0"]] {
+        assert_eq!(error_code(&last_reply(write)), Some("TRYAGAIN"), "{write:?}");
+    }
+    eventually("it is read, and deleted from", || {
+        last_reply(&["GET a"]) == Value::Null && last_reply(&["DEL a"]) == Value::Integer(0)
+    });
+    cluster.fleet.thaw(NodeId::Memory(home(16).into())).unwrap();
+    eventually("it is written", || last_reply(&["SET a 1"]) == ok());
+}
+
+#[test]
+fn a_client_that_adds_up_the_nodes_answers_gets_no_numbered_database_twice() {
     let mut cluster = Cluster::start(2, 1);
     cluster.wait_until_all_have_slots();
-    for (library, answers) in [("node-redis", 1), ("GlideJS", 1), ("redis-py", 2)] {
-        let greeting = [&format!("CLIENT SETINFO LIB-NAME {library}"), "SELECT 1"];
+    for (library, answers) in [("node-redis", 1), ("GlideJS", 1), ("rides", 1), ("", 1), ("redis-py", 2)] {
+        let declaration = format!("CLIENT SETINFO LIB-NAME {library}");
+        let greeting = [if library.is_empty() { "SELECT 0" } else { &declaration }, "SELECT 1"];
         let mut wires = [0, 1].map(|node| cluster.connect(node));
         wires.iter_mut().for_each(|wire| assert_eq!(wire.pipeline(&greeting).unwrap(), [ok(), ok()]));
         for question in ["DBSIZE", "KEYS *", "SCAN 0"] {
