@@ -11,6 +11,7 @@ mod demand;
 mod free;
 mod headers;
 mod headroom;
+mod holdings;
 mod owed;
 mod pairs;
 mod reserve;
@@ -58,6 +59,7 @@ pub(crate) struct Space {
     throttle: Throttle,
     shedding: Shedding,
     density: owed::Density,
+    others: holdings::OthersHoldings,
     /// Those that are under way.
     pub cycles: Cell<usize>,
     /// By how many those are to stay below the most, since one found no room.
@@ -79,6 +81,7 @@ impl Space {
             throttle: Throttle::default(),
             shedding: Shedding::default(),
             density: Default::default(),
+            others: Default::default(),
             cycles: Cell::new(0),
             cycles_forgone: Cell::default(),
             full: Cell::new(false),

@@ -46,10 +46,10 @@ impl Space {
     /// A log counts as all live, since a flood of new keys leaves it so.
     fn density(&self) -> f32 {
         if self.density.0.get().1 <= now() {
-            let size = self.segments.geometry.segment_bytes;
-            let (live_bytes, segments) = self.sample_holdings(size as u32);
-            let live = live_bytes.values().sum::<u64>() as f32 / (segments * size) as f32;
-            self.density.0.set((if live_bytes.is_empty() { 1.0 } else { live }, now() + DENSITY_LIFE));
+            let own = self.own_holdings(self.segments.geometry.segment_bytes as u32);
+            self.density
+                .0
+                .set((if own.is_empty() { 1.0 } else { own.density(|_| 1.0) }, now() + DENSITY_LIFE));
         }
         self.density.0.get().0
     }

@@ -4,14 +4,14 @@
 //! turn for that, all that clients had sent behind them would wait too, reads included.
 
 use std::cell::Cell;
-use std::rc::Weak;
+use std::rc::Rc;
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_host::{Instant, hooks, now};
 use tenure_pool::MemberId;
 
 use super::Space;
+use super::holdings::Holdings;
 use crate::Error;
 
 /// Of the segments in reach, in live records. The sizing rule keeps below it, and there a flood of puts is only slowed.
@@ -22,7 +22,6 @@ const LATER_PATIENCE: Duration = Duration::from_millis(10);
 const RELAPSE: Duration = Duration::from_secs(3);
 /// A batch in a tight pool needs no more, unless it is one large write. That takes long to find room in any pool.
 const USUAL_SEGMENTS: usize = 3;
-const SAMPLED_PARTITIONS: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Shedding {
@@ -31,7 +30,7 @@ pub(super) struct Shedding {
 
 impl Space {
     /// For puts that have `waited` for `count` segments on `pair`.
-    pub(super) fn should_shed(&self, waited: Duration, count: usize, pair: &[MemberId]) -> bool {
+    pub(super) fn should_shed(self: &Rc<Self>, waited: Duration, count: usize, pair: &[MemberId]) -> bool {
         let is_relapse = self.shedding.refused_at.get().is_some_and(|then| then.elapsed() < RELAPSE);
         // If nothing trickles, the garbage may be another worker's. Then only a lasting shortage shows that the pool is full.
         let is_late = if is_relapse {
@@ -39,7 +38,7 @@ impl Space {
         } else {
             waited >= FIRST_PATIENCE && self.has_cleaned_within(waited)
         };
-        is_late && count <= USUAL_SEGMENTS && self.is_any_tight(pair) && self.live_share() > OVERFULL
+        is_late && count <= USUAL_SEGMENTS && self.is_any_tight(pair) && self.is_overfull()
     }
 
     /// Puts are then refused at once, until a pair is seen to have room.
@@ -50,37 +49,87 @@ impl Space {
         Error::Full
     }
 
-    /// The live bytes that some of this worker's partitions have on each usable member, and how many segments hold them.
-    pub(super) fn sample_holdings(&self, live_in_log_segment: u32) -> (FxHashMap<MemberId, u64>, usize) {
-        let (fenced, mut live_bytes, mut held) =
-            (self.fenced.borrow(), FxHashMap::<_, u64>::default(), FxHashSet::default());
-        let sample = fenced.values().step_by(fenced.len().div_ceil(SAMPLED_PARTITIONS).max(1));
-        for partition in sample.filter_map(Weak::upgrade) {
-            let (index, log) = (partition.index.borrow(), partition.log.borrow());
-            let rows = index.checkpoint.manifest.table.iter().map(|row| (row.segment, row.live_bytes));
-            for (segment, live) in
-                rows.chain(log.chain.segments().map(|segment| (segment, live_in_log_segment)))
-            {
-                for copy in segment.copies() {
-                    held.insert(copy.holder());
-                    *live_bytes.entry(copy.member).or_default() += u64::from(live);
-                }
-            }
-        }
-        live_bytes.retain(|&member, _| self.is_usable(member));
-        let segments = held.iter().filter(|copy| live_bytes.contains_key(&copy.member)).count().max(1);
-        (live_bytes, segments)
+    /// This worker's own segments only raise the suspicion. Idle owners may have yet to clean theirs.
+    fn is_overfull(self: &Rc<Self>) -> bool {
+        let own = self.own_holdings(0);
+        self.live_share(&own) > OVERFULL
+            && self.others_holdings().is_some_and(|others| self.live_share(&own.beside(&others)) > OVERFULL)
     }
 
-    /// Of the members that this worker's partitions use. Other workers' segments there are taken to be as full as its own,
-    /// since all clean to the same bar.
-    fn live_share(&self) -> f32 {
-        let (live_bytes, segments) = self.sample_holdings(0);
-        let in_use = |member| {
+    /// Of the members that have the `holdings`, if all their segments in use are as full.
+    fn live_share(&self, holdings: &Holdings) -> f32 {
+        holdings.density(|member| {
             1.0 - self.free_share(member)
                 - self.quota(member).total as f32 / self.segments.pool.segment_count(member) as f32
-        };
-        let live: f32 = live_bytes.into_iter().map(|(member, bytes)| bytes as f32 * in_use(member)).sum();
-        live / (segments * self.segments.geometry.segment_bytes) as f32
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tenure_host::sleep;
+    use tenure_pool::{Leases, Options};
+
+    use super::*;
+    use crate::segments::RETRY_PAUSE;
+    use crate::space::testing::with_pool;
+    use crate::{Partition, Site, Value, Write};
+
+    const POOL_BYTES: u32 = 64 << 20;
+    const VALUE: &[u8] = &[b'v'; 1000];
+    const BATCH: u32 = 50;
+
+    async fn write(
+        partition: &Rc<Partition>,
+        keys: impl Iterator<Item = u32>,
+        value: Option<&[u8]>,
+    ) -> Result<(), Error> {
+        let writes = Vec::from_iter(keys.map(u32::to_be_bytes).map(|key| Write {
+            key: key[..].into(),
+            hash: partition.site.hash(&key),
+            value: value.map(|value| Value { kind: 0, deadline_ms: None, bytes: value.to_vec().into() }),
+        }));
+        partition.append(&writes, Duration::from_secs(60), |_| false).await?;
+        if partition.tail_urgency().is_due() { partition.cycle().await } else { Ok(()) }
+    }
+
+    /// One owner writes 60% of a pool, deletes one key in `stride` and falls idle. The other fills the rest.
+    fn assert_verdict(stride: usize, is_overfull: bool) {
+        let options = Options { partitions: Some(2), ..Options::default() };
+        with_pool(POOL_BYTES.into(), options, async move |pool, member| {
+            let own = async |id: u16| {
+                let leases = Leases::new(pool.clone());
+                leases.set_cell(id.into());
+                Site::new(pool.clone(), leases).take_over(id, 0).await.unwrap()
+            };
+            let (idle, busy, keys) = (own(0).await, own(1).await, POOL_BYTES / 1700);
+            for first in (0..keys).step_by(BATCH as usize) {
+                write(&idle, first..first + BATCH, Some(VALUE)).await.unwrap();
+            }
+            write(&idle, (0..keys).step_by(stride), None).await.unwrap();
+            idle.cycle().await.unwrap();
+            let mut first = 0;
+            while write(&busy, first..first + BATCH, Some(VALUE)).await.is_ok() {
+                first += BATCH;
+            }
+
+            let space = &busy.site.space;
+            space.survey(member, u32::MAX).await.unwrap();
+            assert!(space.live_share(&space.own_holdings(0)) > OVERFULL);
+            while space.others_holdings().is_none() {
+                sleep(RETRY_PAUSE).await;
+            }
+            assert_eq!(space.is_overfull(), is_overfull);
+        });
+    }
+
+    #[test]
+    fn a_pool_is_not_overfull_while_another_owner_has_garbage() {
+        assert_verdict(3, false);
+    }
+
+    #[test]
+    fn a_pool_is_overfull_once_every_owners_segments_are_live() {
+        assert_verdict(usize::MAX, true);
     }
 }

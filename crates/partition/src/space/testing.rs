@@ -30,7 +30,7 @@ pub fn with_partition(test: impl AsyncFnOnce(Rc<Partition>, MemberId) + 'static)
     });
 }
 
-fn with_pool(size: u64, options: Options, test: impl AsyncFnOnce(Pool, MemberId) + 'static) {
+pub fn with_pool(size: u64, options: Options, test: impl AsyncFnOnce(Pool, MemberId) + 'static) {
     let node = TestNode::start(size);
     let (addresses, secrets) = ([node.address().to_string()], Secrets::default());
     let run = async move {
