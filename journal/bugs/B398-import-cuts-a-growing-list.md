@@ -4,5 +4,5 @@
 - **Showed as** lists of 8,192 elements that lost their last, with exit 0.
 - **Cause.** The length was read before the `WATCH`.
 - **Fix.** It is compared with the one that `EXEC` returns.
-- **Test.** `tests/known-bugs/run BINARY B398`, which CI does not run yet.
+- **Test.** `a_list_that_grows_just_before_it_is_watched_is_imported_whole`.
 - **Cost.** None.

@@ -4,8 +4,8 @@ use std::io::Write;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use tenure_commands::{HASH, LIST, SET, SORTED_SET, STREAM};
-use tenure_resp::Value;
+use tenure_commands::{HASH, LIST, SET, SORTED_SET, STREAM, Unparsed};
+use tenure_resp::Element;
 
 use crate::connection::Connection;
 use crate::spill;
@@ -44,23 +44,19 @@ pub(crate) fn read(connection: &mut Connection, kind: u8, key: &[u8], length: i6
             SORTED_SET => connection.queue(&[b"ZRANGE", key, from, to, b"WITHSCORES"]),
             _ => connection.queue(&[b"LRANGE", key, from, to]),
         }
-        let reply = connection.receive()?;
-        let (words, is_last) = match reply.as_array() {
-            Some([Value::Bulk(next), Value::Array(words)]) => {
-                cursor = next.clone();
-                (&words[..], next == "0")
+        // Members may be far longer than those before them.
+        let reply = connection.receive_unparsed()?;
+        let (array, is_last) = match Unparsed(&reply).pairs().and_then(|mut pairs| pairs.next()) {
+            Some((next, array)) if matches!(kind, HASH | SET) => {
+                cursor = Bytes::copy_from_slice(next.bytes().context("a scan's cursor is malformed")?);
+                (array, cursor == "0")
             }
-            Some(words) => (words, first + members >= length),
-            None => return Ok(None),
+            _ => (Unparsed(&reply), first + members >= length),
         };
-        let mut range = Vec::new();
-        for word in words.iter().filter_map(Value::as_bytes) {
-            write!(range, "${}\r\n", word.len())?;
-            range.extend_from_slice(word);
-            range.extend_from_slice(b"\r\n");
-            words_left -= 1;
-        }
-        whole.write_all(&range).with_context(spill::no_room)?;
+        // Its words end the reply.
+        let Some((Element::Array(words), range)) = array.element() else { return Ok(None) };
+        whole.write_all(range).with_context(spill::no_room)?;
+        words_left -= words as i64;
         if is_last || words_left < 0 {
             break;
         }

@@ -10,6 +10,7 @@ use tenure_conformance::{Connection, Model, Server, Valkey, assert_same_keys};
 use tenure_fleet::{Config, Fleet, NodeId, Port};
 use tenure_resp::{Protocol, Value};
 
+use crate::valkey::relay_to;
 use crate::{Cluster, TENURE, assert_ends};
 
 const MEMBERS: u32 = 100_000;
@@ -171,6 +172,30 @@ fn memory_of(mut command: Command) -> u64 {
     }
     assert!(tool.wait().unwrap().success());
     most_kib >> 10
+}
+
+#[test]
+fn long_members_behind_short_ones_are_imported_in_little_memory() {
+    let (cluster, valkey) = (cluster_of(128 << 20), Valkey::start(&["--databases", "1"]));
+    let (mut source, long) = (valkey.connect(), "x".repeat(40_000));
+    source.say(&many("RPUSH list", 0..4096, |it| it.to_string()));
+    (0..1500).for_each(|it| drop(source.say(&format!("RPUSH list {it}{long}"))));
+    let mebibytes = memory_of(cluster.command(&["import", "--from", &valkey.address().to_string()]));
+    assert!((1..100).contains(&mebibytes), "{mebibytes} MiB");
+    for question in ["LLEN list", "LRANGE list 4090 4100", "LINDEX list -1"] {
+        assert!(cluster.connect().insist(question) == source.say(question), "{question}");
+    }
+}
+
+#[test]
+fn a_list_that_grows_just_before_it_is_watched_is_imported_whole() {
+    let (cluster, valkey) = (Cluster::start(1), Valkey::start(&[]));
+    let address = valkey.address();
+    // Ranges end just at this length.
+    valkey.connect().say(&many("RPUSH list", 0..8192, |it| it.to_string()));
+    let relay = relay_to(address, "WATCH", move || drop(Connection::open(address).say("LPUSH list new")));
+    assert_ends(&cluster.run(&["import", "--from", &relay]), 0, "Imported 1 key");
+    assert_same_keys(&["list".to_owned()], &mut valkey.connect(), &mut cluster.connect());
 }
 
 #[test]
