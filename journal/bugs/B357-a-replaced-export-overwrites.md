@@ -14,4 +14,14 @@ A key with a deadline at the destination, watched by each transaction, would nee
 
 **Cost.** One round trip to Valkey for each 64 keys, and to a Valkey cluster for each slot of a batch. The destination's user now needs `WATCH`, `MULTI` and `EXEC`, which an independent check found missing from the manual.
 
-**What is left.** Nothing makes `FUNCTION LOAD` conditional, so an export that freezes while it copies libraries can finish that. Valkey's `WATCH` does not count the deletion of an absent key, so a key that was never copied can still arrive.
+## The rest: libraries and absent keys
+
+`WATCH` sees neither a change of libraries nor the deletion of an absent key. So both could still be undone.
+
+- On Valkey, each transaction of `--follow` now also watches a key with a deadline, after all. Nothing else covers an absent key. It is deleted after the transaction, and only its lifetime rests on that clock. Libraries are changed in such transactions.
+- On Tenure, a change of libraries or settings carries its deadline, which the node checks after it has begun to watch the catalog.
+
+**Tests.** The guards `paused_export_lands_late`, in three forms.
+
+**Cost.** Three more commands for each transaction, in the same round trips. A scan of the standby may show one `tenure:loading:` key for each connection, and a killed export leaves those for up to 30 s.
+A destination of 65813d0e cannot check the deadline, so its libraries are unguarded until it is upgraded.

@@ -16,6 +16,7 @@ use crate::destination::Existing;
 use crate::libraries::{Libraries, Shelf};
 use crate::parts::parts_of;
 use crate::record::{Record, is_data};
+use crate::writing::change_catalog;
 
 /// With a library's name, the catalog's field that has its text.
 const LIBRARY: &[u8] = b"library ";
@@ -107,7 +108,7 @@ impl Copied {
             if !self.has_events || own == wanted {
                 return Ok(Vec::new());
             }
-            reply = cluster.ask(&[b"CONFIG", b"SET", EVENTS.as_bytes(), wanted])?;
+            reply = change_catalog(cluster, &[b"CONFIG", b"SET", EVENTS.as_bytes(), wanted])?;
         }
         match reply {
             Value::Status(_) => Ok(Vec::new()),

@@ -16,6 +16,7 @@ use tenure_resp::Value;
 use crate::cluster::PATIENCE;
 use crate::connection::{Connection, Endpoint, printable};
 use crate::listing::KEY_OVERHEAD_BYTES;
+use crate::permit::Permit;
 
 const PING_PAUSE: Duration = Duration::from_millis(10);
 /// For the names that wait to be copied, from all nodes.
@@ -53,7 +54,13 @@ impl Changes {
 
     /// An error if a change may have been missed.
     pub fn confirm(&self) -> Result<()> {
-        lock(&self.0).failure.clone().map_or(Ok(()), |failure| bail!(failure))
+        lock(&self.0).time_left().map(drop)
+    }
+
+    /// S86. It keeps the listeners going.
+    pub fn permit(&self) -> Permit {
+        let heard = self.0.clone();
+        Permit::new(move || lock(&heard).time_left())
     }
 
     /// Each changed key with its node, and an instant such that all earlier changes have now been taken.
@@ -101,7 +108,9 @@ fn listen(connection: &mut Connection, node: usize, heard: &Weak<Mutex<Heard>>) 
         }
         // A server reports changes at the end of a turn of its loop, so a reply can pass the changes of its own turn.
         if let Some(earlier) = last_ping.replace(sent) {
-            lock(&heard).until[node] = earlier;
+            let mut heard = lock(&heard);
+            heard.time_left()?;
+            heard.until[node] = earlier;
         }
         sleep(PING_PAUSE);
     }
@@ -125,6 +134,14 @@ fn next_message(connection: &mut Connection) -> Result<Option<Vec<Value>>> {
 }
 
 impl Heard {
+    /// How long the import may still write, if it hears no more.
+    fn time_left(&self) -> Result<Duration> {
+        self.failure.clone().map_or(Ok(()), |failure| bail!(failure))?;
+        PATIENCE.checked_sub(self.until.iter().min().expect("a source has a node").elapsed()).with_context(|| {
+            format!("the import was out of touch with its source for over {PATIENCE:?}, and the cluster may have been put to use")
+        })
+    }
+
     fn add(&mut self, node: usize, keys: &[Value]) -> Result<()> {
         for key in keys {
             let key = key.as_bytes().context("a changed key is not a string")?;
@@ -140,5 +157,20 @@ impl Heard {
             ByteSize(MOST_BYTES as u64)
         );
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_import_that_has_not_heard_its_source_for_a_minute_may_write_no_more() {
+        let heard = Heard { keys: Vec::new(), bytes: 0, until: vec![Instant::now(); 2], failure: None };
+        let changes = Changes(Arc::new(heard.into()));
+        let permit = changes.permit();
+        assert!(permit.check().is_ok());
+        lock(&changes.0).until[1] -= PATIENCE;
+        assert!(permit.check().is_err() && changes.take().is_err());
     }
 }

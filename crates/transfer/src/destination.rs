@@ -15,11 +15,11 @@ use crate::catalog::{Catalog, Copied, LeftOut};
 use crate::cluster::{Cluster, pool_of};
 use crate::connection::{Connection, Endpoint, printable};
 use crate::follow::lock;
-use crate::libraries::Shelf;
+use crate::libraries::{LIST, Shelf};
 use crate::pace::Pace;
 use crate::parts;
 use crate::record::{Omission, Record};
-use crate::writing::{Runs, write};
+use crate::writing::{Runs, change_catalog, write};
 
 /// Connects to the cluster, which must be empty unless it `may_hold_keys`. `source_pool`: if the source is Tenure too.
 pub(crate) fn open_destination(
@@ -106,7 +106,9 @@ impl Loader {
         let mut copied = lock(&self.copied);
         let libraries = copied.copy_libraries(
             &catalog.libraries,
-            Shelf(&mut |command| cluster.ask(command)),
+            Shelf(&mut |command| {
+                if command == LIST { cluster.ask(command) } else { change_catalog(cluster, command) }
+            }),
             self.existing,
         )?;
         Ok([libraries, copied.copy_events(&catalog.events, cluster)?].concat())

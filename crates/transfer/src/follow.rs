@@ -67,6 +67,7 @@ impl Follower<'_> {
 
     /// Returns when the cluster has all that the source has, but for the keys that the loader counts as left out.
     pub fn run(self, copier: &mut Copier, threads: u16) -> Result<()> {
+        copier.cluster.permit = self.changes.permit();
         let (whole_at, unreported) =
             (Mutex::new(Instant::now()), copier.ask_each(Source::unreported_writes)?);
         copier.for_all_keys(threads, |copier, job| self.copy(copier, &job))?;

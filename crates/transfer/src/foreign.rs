@@ -11,10 +11,12 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use tenure_commands::{Database, STRING, may_have_field_deadlines, rebuild};
-use tenure_resp::{Value, key_slot};
+use tenure_resp::{SLOT_COUNT, Value, key_slot};
 
 use crate::cluster::PATIENCE;
 use crate::connection::{Connection, printable};
+use crate::fuse::Fuse;
+use crate::libraries::LIST;
 use crate::node::Node;
 use crate::parts::{is_large, parts_of, staging_prefix};
 use crate::permit::Permit;
@@ -48,10 +50,34 @@ impl Foreign {
         self.nodes.iter().map(|node| node.endpoint.address.clone()).collect()
     }
 
-    /// Runs a command that has no key.
+    /// Runs a command about libraries.
     pub fn ask(&mut self, primary: &str, command: &[&[u8]]) -> Result<Value> {
         self.drop_closed_pipes()?;
+        let is_there = |&slot: &u16| self.nodes[0].slots.as_ref().is_none_or(|it| it.owner(slot) == primary);
+        let slot = (0..SLOT_COUNT).find(is_there).expect("primaries are found by their slots");
+        let permit = if command == LIST { Permit::default() } else { self.permit.clone() };
         let Pipe { connection, .. } = self.pipe_to(primary.into(), Database::MAIN)?;
+        while let Some(fuse) = Fuse::new(&permit, slot)? {
+            let mut reply = None;
+            for words in fuse.commands() {
+                connection.call(&Vec::from_iter(words.iter().map(String::as_str)))?;
+            }
+            connection.call(&["MULTI"])?;
+            if fuse.is_sound(&permit)? {
+                connection.queue(command);
+                reply = Some(connection.receive()?).filter(|queued| matches!(queued, Value::Error(_)));
+            }
+            connection.queue(&["EXEC"]);
+            match connection.receive()? {
+                Value::Array(mut replies) => reply = replies.pop(),
+                Value::Null => {}
+                refusal => reply = reply.or(Some(refusal)),
+            }
+            connection.call(&["UNLINK", &fuse.key])?;
+            if let Some(reply) = reply {
+                return Ok(reply);
+            }
+        }
         connection.queue(command);
         connection.receive()
     }
@@ -122,6 +148,7 @@ impl Foreign {
                     is_clustered: self.nodes[0].slots.is_some(),
                     waiting: BTreeMap::new(),
                     watched: Vec::new(),
+                    fuse: None,
                     sent: Vec::new(),
                     at_once: MOST_KEYS_AT_ONCE,
                 })
@@ -151,6 +178,7 @@ struct Pipe {
     /// By slot, if a transaction can have only one.
     waiting: BTreeMap<u16, Vec<Change>>,
     watched: Vec<Change>,
+    fuse: Option<Fuse>,
     /// Those of the transaction that is unanswered.
     sent: Vec<Change>,
     /// How many the next transaction may have.
@@ -215,15 +243,20 @@ impl Pipe {
     fn advance(&mut self, permit: &Permit) -> Result<()> {
         assert!(self.unanswered.is_empty(), "S86: the keys are watched before the permit is checked");
         permit.check()?;
-        let watched = std::mem::take(&mut self.watched);
-        if let Some(first) = watched.first() {
-            self.send(&first.key, &["MULTI"])?;
+        let (mut watched, fuse) = (std::mem::take(&mut self.watched), self.fuse.take());
+        if let Some(first) = watched.first().map(|change| change.key.clone()) {
+            if !fuse.as_ref().map_or(Ok(true), |fuse| fuse.is_sound(permit))? {
+                watched.drain(..).for_each(|change| self.add(change));
+            }
+            self.send(&first, &["MULTI"])?;
             for Change { key, commands } in &watched {
                 commands.iter().try_for_each(|command| self.send(key, command))?;
             }
-            let key = first.key.clone();
             self.sent = watched;
-            self.send(&key, &["EXEC"])?;
+            self.send(&first, &["EXEC"])?;
+        }
+        if let Some(Fuse { key, .. }) = fuse {
+            self.send(&key.clone().into(), &["UNLINK", &key])?;
         }
         if let Some(mut slot) = self.waiting.first_entry() {
             let kept = slot.get().len().saturating_sub(self.at_once);
@@ -231,6 +264,12 @@ impl Pipe {
             let keys = self.watched.iter().map(|change| change.key.clone());
             let command = Vec::from_iter([Bytes::from("WATCH")].into_iter().chain(keys));
             self.send(&command[1], &command)?;
+            if let Some(fuse) = Fuse::new(permit, key_slot(&command[1]))? {
+                fuse.commands()
+                    .iter()
+                    .try_for_each(|command| self.send(&fuse.key.clone().into(), command))?;
+                self.fuse = Some(fuse);
+            }
         }
         self.connection.flush()
     }

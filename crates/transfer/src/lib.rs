@@ -18,6 +18,7 @@ mod exporter;
 mod feeds;
 mod follow;
 mod foreign;
+mod fuse;
 pub mod import;
 mod libraries;
 mod listing;

@@ -5,20 +5,26 @@
 //! written once the permit had ended makes that void.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 
 /// The default never ends.
 #[derive(Clone, Default)]
-pub(crate) struct Permit(Option<Arc<dyn Fn() -> Result<()> + Send + Sync>>);
+pub(crate) struct Permit(Option<Arc<dyn Fn() -> Result<Duration> + Send + Sync>>);
 
 impl Permit {
-    /// Once `check` has failed, it must always fail.
-    pub fn new(check: impl Fn() -> Result<()> + Send + Sync + 'static) -> Permit {
-        Permit(Some(Arc::new(check)))
+    /// Once `left` has failed, it must always fail.
+    pub fn new(left: impl Fn() -> Result<Duration> + Send + Sync + 'static) -> Permit {
+        Permit(Some(Arc::new(left)))
+    }
+
+    /// How long it is sure to last, if it can end at all.
+    pub fn left(&self) -> Result<Option<Duration>> {
+        self.0.as_ref().map(|left| left()).transpose()
     }
 
     pub fn check(&self) -> Result<()> {
-        self.0.as_ref().map_or(Ok(()), |check| check())
+        self.left().map(drop)
     }
 }

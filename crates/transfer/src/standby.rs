@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use indicatif::HumanCount;
 use tenure_resp::key_slot;
@@ -71,7 +71,7 @@ impl Standby {
                 }
             });
             let first_slots = exporters[0].source.partitions()?;
-            let jobs = first_slots.into_iter().map(|slot| standby.confirm().map(|()| slot));
+            let jobs = first_slots.into_iter().map(|slot| standby.confirm().map(|_| slot));
             run_jobs_on(exporters, jobs, Exporter::copy_partition)?;
             exporters[0].pace.finish("Exported");
             eprintln!(
@@ -101,15 +101,14 @@ impl Standby {
         Ok(())
     }
 
-    fn confirm(&self) -> Result<()> {
+    /// Returns how long the export may still write, if it hears no more.
+    fn confirm(&self) -> Result<Duration> {
         let backlog = lock(&self.backlog);
         backlog.failure.clone().map_or(Ok(()), |failure| Err(anyhow!(failure)))?;
         // Its feeds have no gap if another export has kept them going.
-        ensure!(
-            backlog.heard_until.elapsed() < PATIENCE,
-            "the export was out of touch with the cluster for over {PATIENCE:?}, and the destination may have been put to use"
-        );
-        Ok(())
+        PATIENCE.checked_sub(backlog.heard_until.elapsed()).with_context(|| {
+            format!("the export was out of touch with the cluster for over {PATIENCE:?}, and the destination may have been put to use")
+        })
     }
 
     fn follow(&self, exporters: &mut [Exporter<'_>], nodes: &mut [Node]) -> Result<()> {

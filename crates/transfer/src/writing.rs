@@ -19,6 +19,9 @@ use crate::deadlines::time_of;
 
 /// A worker remembers only so many versions, for all jobs together. A job asks for fewer once it has lost most of its own.
 const MOST_KEYS_AT_ONCE: usize = 512;
+/// How 65813d0e refuses `TENURE.BEFORE`, in each of its three commands.
+const UNKNOWN_OPTION: [&[u8]; 3] =
+    [b"ERR Unknown option", b"ERR syntax error", b"ERR settings cannot be changed"];
 
 /// One job, which has all the answers to a pipeline before it sends the next.
 pub(crate) struct Sender {
@@ -112,4 +115,19 @@ pub(crate) fn write<'a>(
         );
     }
     Ok(replies)
+}
+
+/// S86: changes a library or a setting, unless the cluster finds that the permit has ended.
+pub(crate) fn change_catalog(cluster: &mut Cluster, command: &[&[u8]]) -> Result<Value> {
+    while cluster.permit.left()?.is_some() {
+        // In this order, a pause makes it no later.
+        let end_ms = time_of(cluster)? + cluster.permit.left()?.unwrap_or_default().as_millis() as i64;
+        match cluster.ask(&[command, &[b"TENURE.BEFORE", end_ms.to_string().as_bytes()]].concat())? {
+            Value::Error(text) if text.starts_with(b"LATE") => {}
+            Value::Error(text) if UNKNOWN_OPTION.iter().any(|start| text.starts_with(start)) => break,
+            reply => return Ok(reply),
+        }
+    }
+    cluster.permit.check()?;
+    cluster.ask(command)
 }

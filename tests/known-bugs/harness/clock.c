@@ -9,6 +9,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/time.h>
 #include <time.h>
 static int (*real_time)(clockid_t, struct timespec *);
 static int (*real_open)(const char *, int, int);
@@ -27,6 +28,12 @@ int clock_gettime(clockid_t clock, struct timespec *t) {
         int64_t ns = t->tv_sec * 1000000000LL + t->tv_nsec + *offset * 1000000;
         t->tv_sec = ns / 1000000000; t->tv_nsec = ns % 1000000000;
     }
+    return result;
+}
+int gettimeofday(struct timeval *time, void *zone) {
+    struct timespec t;
+    int result = clock_gettime(CLOCK_REALTIME, &t);
+    time->tv_sec = t.tv_sec; time->tv_usec = t.tv_nsec / 1000;
     return result;
 }
 int open64(const char *path, int flags, ...) {

@@ -62,7 +62,8 @@ pub fn call(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
 /// A cluster client sends a change to every node, and expects each to succeed. So on the cluster port, one that has
 /// already been made is no error.
 pub async fn manage(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) -> Replied {
-    let ((name, arguments), may_repeat) = (subcommand(call.request()), connection.port == Port::Cluster);
+    let ((name, mut arguments), may_repeat) = (subcommand(call.request()), connection.port == Port::Cluster);
+    let deadline_ms = catalog::take_deadline(&mut arguments);
     let (is, refuse) = (
         |word: &[u8], option: &str| word.eq_ignore_ascii_case(option.as_bytes()),
         |text| front.encode_error(text),
@@ -88,7 +89,7 @@ pub async fn manage(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call)
                 true if may_repeat || !options.is_empty() => Ok(Vec::new()),
                 _ => catalog.functions.adding(&name, text, &listing, !options.is_empty()).map_err(refuse),
             };
-            catalog::change(front, Some(connection), add)
+            catalog::change(front, Some(connection), deadline_ms, add)
                 .await
                 .map(|()| encode(front, connection, |reply| reply.bulk(name)))
         }
@@ -99,12 +100,14 @@ pub async fn manage(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call)
                     .filter(|changes| may_repeat || !changes.is_empty())
                     .ok_or_else(|| refuse("ERR Library not found".into()))
             };
-            catalog::change(front, Some(connection), remove).await.map(|()| OK)
+            catalog::change(front, Some(connection), deadline_ms, remove).await.map(|()| OK)
         }
         (b"flush", modes @ ([] | [_])) if modes.iter().all(|mode| is(mode, "sync") || is(mode, "async")) => {
-            catalog::change(front, Some(connection), |catalog| Ok(catalog.functions.removing(|_| true)))
-                .await
-                .map(|()| OK)
+            catalog::change(front, Some(connection), deadline_ms, |catalog| {
+                Ok(catalog.functions.removing(|_| true))
+            })
+            .await
+            .map(|()| OK)
         }
         (b"list", options) => {
             let (mut options, mut pattern, mut with_code) = (options.iter(), &b"*"[..], false);

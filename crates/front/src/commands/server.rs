@@ -65,7 +65,9 @@ const MOST_PATTERNS: usize = 128;
 pub async fn config(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) -> Replied {
     let request = call.request();
     if is(request, 1, "set") {
-        if request.argument_count() != 4 || !is(request, 2, EVENTS) {
+        let mut arguments = request.arguments_from(2).collect();
+        let deadline_ms = catalog::take_deadline(&mut arguments);
+        if arguments.len() != 2 || !is(request, 2, EVENTS) {
             return Err(front.encode_error(
                 "ERR settings cannot be changed while running: restart the node with other flags",
             ));
@@ -75,7 +77,7 @@ pub async fn config(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call)
                 "ERR CONFIG SET failed (possibly related to argument '{EVENTS}') - Invalid event class character. Use 'Ag$lshzxeKEtmdn'."
             ))
         })?;
-        return crate::news::set_events(front, connection, events).await.map(|()| OK);
+        return crate::news::set_events(front, connection, deadline_ms, events).await.map(|()| OK);
     }
     let names_events =
         |text: &[u8]| Pattern::new(&text.to_ascii_lowercase()).is_ok_and(|it| it.matches(EVENTS.as_bytes()));

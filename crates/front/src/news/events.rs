@@ -28,10 +28,15 @@ const NOT_IN_FORCE: Bytes = Bytes::from_static(
 );
 
 /// `CONFIG SET notify-keyspace-events`.
-pub async fn set_events(front: &Rc<Front>, client: &Rc<Connection>, events: Events) -> Result<(), Bytes> {
+pub async fn set_events(
+    front: &Rc<Front>,
+    client: &Rc<Connection>,
+    deadline_ms: Option<u64>,
+    events: Events,
+) -> Result<(), Bytes> {
     let field = |name: &'static str, value: String| (Bytes::from(name), Some(value.into()));
     let (mut version, mut is_in_force) = (0, false);
-    catalog::change(front, Some(client), |now| {
+    catalog::change(front, Some(client), deadline_ms, |now| {
         let is_new = now.events != events;
         version = if is_new { catalog::next_version(front, now) } else { now.events_version };
         is_in_force = now.events_in_force >= version;
@@ -44,8 +49,9 @@ pub async fn set_events(front: &Rc<Front>, client: &Rc<Connection>, events: Even
     }
     sleep(TIME_TO_FOLLOW).await;
     let mark = || field(EVENTS_IN_FORCE, version.to_string());
-    let marked =
-        catalog::change(front, None, |now| Ok(Vec::from_iter((now.events_in_force < version).then(mark))));
+    let marked = catalog::change(front, None, None, |now| {
+        Ok(Vec::from_iter((now.events_in_force < version).then(mark)))
+    });
     marked.await.or(Err(NOT_IN_FORCE))
 }
 

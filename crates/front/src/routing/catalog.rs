@@ -9,12 +9,13 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use tenure_commands::{Call, Database};
 use tenure_host::{hooks, next_turn, spawn};
 use tenure_orders::{Step, Transaction, Work};
-use tenure_resp::{Request, Value, key_slot};
+use tenure_resp::{Request, Value, key_slot, parse_integer};
 use tenure_scripts::Functions;
 
 use super::{HALF_CLOSE, MALFORMED_REPLY, STALE, ask, ask_for};
@@ -27,6 +28,7 @@ pub type Changes = Vec<(Bytes, Option<Bytes>)>;
 
 /// A field that is written only to stop the changes that are under way.
 const TOUCHED: &[u8] = b"touched";
+const TIME_PATIENCE: Duration = Duration::from_secs(2);
 
 fn slot() -> u16 {
     key_slot(&Database::catalog_key())
@@ -83,10 +85,19 @@ async fn read(front: &Rc<Front>) -> Result<Rc<Catalog>, Bytes> {
     Ok(Rc::new(Catalog::new(&fields, functions)))
 }
 
+/// S86: takes `TENURE.BEFORE unix-ms` off the end of a command's arguments.
+pub fn take_deadline(arguments: &mut Vec<&[u8]>) -> Option<u64> {
+    let [.., option, number] = arguments[..] else { return None };
+    let deadline_ms = parse_integer(number).filter(|_| option.eq_ignore_ascii_case(b"TENURE.BEFORE"))?;
+    arguments.truncate(arguments.len() - 2);
+    Some(deadline_ms.max(0) as u64)
+}
+
 /// Makes the changes that `plan` gives for the catalog as it is then. With no `client`, nobody can give them up.
 pub async fn change(
     front: &Rc<Front>,
     client: Option<&Rc<Connection>>,
+    deadline_ms: Option<u64>,
     mut plan: impl FnMut(&Catalog) -> Result<Changes, Bytes>,
 ) -> Result<(), Bytes> {
     let mut must_touch = client.is_some() && !hooks::sabotaged("S63.unchanged");
@@ -96,6 +107,10 @@ pub async fn change(
             .as_bytes()
             .and_then(|bytes| bytes.clone().try_get_u128_le().ok())
             .ok_or(MALFORMED_REPLY)?;
+        // After the watch has begun, so that this lands on no change that was made past the deadline.
+        if let Some(deadline_ms) = deadline_ms {
+            insist_on_time_before(front, deadline_ms).await?;
+        }
         let catalog = current(front).await?;
         let changes = match plan(&catalog) {
             Ok(changes) if !changes.is_empty() => changes,
@@ -117,6 +132,14 @@ pub async fn change(
                 _ => Ok(()),
             });
         }
+    }
+}
+
+async fn insist_on_time_before(front: &Front, deadline_ms: u64) -> Result<(), Bytes> {
+    match front.backend.confirmed_time_us(TIME_PATIENCE).await {
+        Ok(time_us) if time_us / 1000 < deadline_ms => Ok(()),
+        Ok(_) => Err(front.encode_error("LATE the time for this change has passed")),
+        Err(error) => Err(front.encode_error(format_args!("TRYAGAIN {error}"))),
     }
 }
 
