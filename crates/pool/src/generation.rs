@@ -15,9 +15,10 @@ impl Pool {
 
     /// Before anything that `lost` had is forgotten.
     pub async fn raise_generation(&self, lost: MemberId) -> Result<(), PoolError> {
-        // A lone disk must record it itself. It may have forgotten earlier losses, and so cannot count on from them.
-        let is_alone = self.members() == [lost];
-        let (spared, least) = if is_alone { (None, (wall_ms() / 1000) as u32) } else { (Some(lost), 0) };
+        // A lone disk must record it itself.
+        let spared = Some(lost).filter(|_| self.members() != [lost]);
+        // The lost disks may have been the only ones that knew of earlier losses, so counting on is not enough.
+        let least = (wall_ms() / 1000) as u32;
         // This handle may not have read any of them.
         self.revise_superblocks_but(spared).await?;
         self.0.naming.update(|naming| Naming { renamings: least.max(naming.renamings + 1), ..naming });

@@ -111,6 +111,8 @@ async fn accept_first(pool: &Pool, losses: &[Loss], listed: &[String]) -> Result
         );
     }
     accepted?;
+    // S83: the others may be lost next. If this fails, the clock still orders the generations.
+    _ = pool.revise_superblock(member).await;
     Ok(writeln!(
         io::stdout(),
         "Memory node {member} is in service again. The writes that its disk lacks are lost."
