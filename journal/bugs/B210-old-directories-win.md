@@ -12,6 +12,11 @@
 
 **The rest (C41).** That exception was also a gap: any silent address passed for a replaced member's. Its entry now records where it has been, in the padding of its address, which earlier releases ignore.
 
-**What is left.** If an earlier release replaced the member, or last wrote its entry, no disk says where it was. An outdated `--pool`, which that release allowed, is then the same as one that names two silent copies.
+**Members that an earlier release replaced.** No disk says where they were, so each passed for any silent address. They now account for none.
+The cost: after two such replacements at new addresses, `--pool` must be corrected before the upgrade. `originals_pass_for_silent_copies --old` showed the old values.
+
+**What is left.** Where `--pool` reaches some member through a proxy, a replaced member still accounts for any silent address ([B411](B411-names-of-replaced-members.md)). `originals_pass_for_silent_copies` shows it.
+A dead proxy of a replaced disk and a silent copy of its successor give a worker the same bytes, so it must refuse both or neither. Refusing both was tried. Two tests of the audit then stopped keys for good,
+in pools that had only replaced and lost nodes: `every_machine_is_lost_in_turn_and_replaced` and `a_node_that_dies_as_a_drain_begins_stops_no_key_and_can_be_replaced`. So it was undone.
 
 **Tests.** `a_silent_address_is_taken_for_a_replaced_members_only_if_that_had_it` and `a_worker_takes_no_originals_for_the_copies_in_its_list_that_have_yet_to_start`.

@@ -238,7 +238,7 @@ pub(crate) struct Entry {
     pub has_plain_zone: bool,
     /// C24: it was the standing order that gave it up, and no loss has been accepted since.
     pub may_return: bool,
-    /// C26: `move-memory` has changed its address, now or earlier.
+    /// C26: `move-memory` has changed the address of this disk, now or earlier.
     pub has_moved: bool,
     /// C34: it was put in by a command that reached the others by unproven aliases, and so is of their pool.
     pub is_beside_aliases: bool,
@@ -279,9 +279,9 @@ impl Entry {
         self.incarnation > 0 && FormerAddresses::bits_of(address).any(|bits| bits & !self.former_bits() == 0)
     }
 
-    /// A disk of which there is no record may have been anywhere.
+    /// A full filter, like an empty one, is no record of any address.
     fn former_bits(&self) -> u64 {
-        if self.incarnation > 0 && self.former_addresses.0 == 0 { u64::MAX } else { self.former_addresses.0 }
+        if self.former_addresses.0 == u64::MAX { 0 } else { self.former_addresses.0 }
     }
 }
 
