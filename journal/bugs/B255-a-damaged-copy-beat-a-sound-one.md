@@ -11,3 +11,15 @@
 **Tests.** The drill `restart-beside-the-rotten` (`C33`).
 
 **Cost.** None.
+
+## The rest: noise over the marker
+
+Noise there might cover later batches, so the partition stayed down. But a saved batch is on both copies, unless the sound one is an old disk.
+
+**Fix (C47).** The sound copy decides if no valid record follows in the damaged one, and its disk has its tallies. That is the evidence on which a member is given up (C29).
+Otherwise both copies may be bad, and the error stays.
+
+**Tests.** That drill, with noise and with the sabotage `C47`, and the guard `noise_covers_marker`.
+
+**Cost.** It shares [B202](B202-the-order-erased-the-only-copy.md)'s limit: noise on one copy, with the other's device rolled back by under half a second and the owner dead, now serves older values where it gave an error.
+

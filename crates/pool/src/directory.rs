@@ -37,6 +37,7 @@ impl Pool {
             }
             member.relocate(&entry.address);
         }
+        member.forget_what_is_outdated_by(&entry);
         self.note_directory_change();
         if entry.incarnation != known.incarnation || entry.stage == Stage::Lost {
             member.doubt();
@@ -80,7 +81,12 @@ impl Pool {
             let ids = ids.iter().filter(|id| u32::from(id.0) < words.count);
             let reads: Vec<_> = ids.map(|&id| (id, link.read(words.at(id.0.into()), ENTRY_BYTES))).collect();
             for (id, read) in reads {
-                Entry::decode(&read.await.ok()?).into_iter().for_each(|entry| self.learn(id, entry));
+                let Some(entry) = Entry::decode(&read.await.ok()?) else { continue };
+                // C45: one move is not learnt without the others.
+                if entry.has_moved && self.member(id).is_ok_and(|known| *known.entry.borrow() < entry) {
+                    self.learn_moves(&self.read_entries(&link).await.ok()?);
+                }
+                self.learn(id, entry);
             }
             Some(())
         };

@@ -4,6 +4,7 @@
 //! left behind is only an old disk, but two can be a quorum with writes of their own. So a process is never carried across
 //! two such moves against the evidence, and it starts across them only on its operator's word.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -14,9 +15,9 @@ use tenure_verbs::{Greeting, Link, LinkLost, Point};
 
 use crate::disk::Disk;
 use crate::member::Member;
-use crate::membership::publish;
+use crate::membership::publish_together;
 use crate::pool::{LANES, WeakPool};
-use crate::records::{ENTRY_BYTES, Entry};
+use crate::records::{ENTRY_BYTES, Entry, Stage};
 use crate::{Lane, MemberId, Pool, PoolError};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,7 +27,7 @@ const ADVICE: &str = "If they did move, stop the old nodes and correct --pool. I
 /// C42: why no thread of a process may use the pool any more, once one has found that it runs twice.
 pub type ForkNews = Arc<OnceLock<PoolError>>;
 
-/// What one process knows of the places that a member has left. It forgets none of it.
+/// What one process knows of the places that a member has left.
 #[derive(Clone, Default)]
 pub(crate) struct Moves {
     addresses: Vec<Arc<str>>,
@@ -34,28 +35,62 @@ pub(crate) struct Moves {
     tried: usize,
     /// The last that was seen there, until the new disk has been compared with it.
     seen: Vec<Point>,
+    /// The new disk lacks some of that, and the pool has yet to make up for it or give it up (D9).
+    is_behind: bool,
+    /// The last that had been seen of it when a loss was accepted.
+    given_up: Option<Point>,
     /// Where another disk than the directory's has run since they parted.
     rival: Option<Arc<str>>,
 }
 
+impl Moves {
+    fn rival(&self) -> Option<Arc<str>> {
+        self.rival.as_ref().or(self.addresses.last().filter(|_| self.is_behind)).cloned()
+    }
+
+    fn forget_history(&mut self) {
+        (self.seen, self.is_behind) = Default::default();
+    }
+}
+
 impl Member {
-    /// Before it is looked for elsewhere.
-    pub fn note_move(&self) {
+    fn last_point(&self) -> Option<Point> {
         let links = (0..LANES).map(|lane| self.admitted.last(lane)).chain([self.side.last(0)]).flatten();
         let last = links
             .filter(|link| link.greeting().disk == self.entry.borrow().disk)
-            .max_by_key(Link::answered_at);
-        let mut moves = self.moves.borrow_mut();
+            .max_by_key(Link::answered_at)?;
+        Some(Point { boot: last.greeting().boot, count: last.synced_count() })
+    }
+
+    /// Before it is looked for elsewhere.
+    pub fn note_move(&self) {
+        let moves = &mut *self.moves.borrow_mut();
         moves.addresses.push(self.address());
-        moves.seen.extend(last.map(|link| Point { boot: link.greeting().boot, count: link.synced_count() }));
+        moves.seen.extend(self.last_point().filter(|&point| Some(point) != moves.given_up));
+    }
+
+    /// D9: what was seen of one disk says nothing of its successor, and one that is given up is compared no more.
+    pub fn forget_what_is_outdated_by(&self, next: &Entry) {
+        if next.disk != self.entry.borrow().disk {
+            self.moves.take();
+        } else if next.stage == Stage::Lost {
+            self.moves.borrow_mut().forget_history();
+        }
+    }
+
+    /// D9: the operator has said that writes are gone, so a disk that lacks them is no sign of a clone.
+    pub fn note_accepted_loss(&self) {
+        let mut moves = self.moves.borrow_mut();
+        moves.forget_history();
+        moves.given_up = self.last_point();
     }
 
     pub fn has_rival(&self) -> bool {
-        self.moves.borrow().rival.is_some()
+        self.rival().is_some()
     }
 
     pub fn rival(&self) -> Option<Arc<str>> {
-        self.moves.borrow().rival.clone()
+        self.moves.borrow().rival()
     }
 
     /// Its disk answers at two addresses, or at one that it has left and knows nothing of that.
@@ -64,11 +99,10 @@ impl Member {
     }
 
     fn compare_with_seen(&self, greeting: &Greeting, seen: &[Point]) {
-        if greeting.disk == self.entry.borrow().disk && !hooks::sabotaged("C26.history") {
+        if greeting.disk == self.entry.borrow().disk {
             let mut moves = self.moves.borrow_mut();
-            if moves.rival.is_none() && !seen.iter().all(|&point| greeting.includes(point)) {
-                moves.rival = moves.addresses.last().cloned();
-            }
+            let is_lacked = |point: &Point| moves.seen.contains(point) && !greeting.includes(*point);
+            moves.is_behind |= seen.iter().any(is_lacked) && !hooks::sabotaged("C26.history");
             moves.seen.retain(|point| !seen.contains(point));
         }
     }
@@ -85,7 +119,19 @@ impl Pool {
     /// The entries of all the members known, as one disk has them.
     pub(crate) async fn read_entries(&self, link: &Link) -> Result<Vec<Option<Entry>>, LinkLost> {
         let count = self.0.members.borrow().keys().last().map_or(0, |last| u32::from(last.0) + 1);
-        let records = link.read(self.layout().directory().address, count * ENTRY_BYTES).await?;
+        self.read_first_entries(link, count).await
+    }
+
+    /// The superblock is taken in too, so that an accepted loss is known before the moves that followed it (D9).
+    pub(crate) async fn read_first_entries(
+        &self,
+        link: &Link,
+        count: u32,
+    ) -> Result<Vec<Option<Entry>>, LinkLost> {
+        let words = self.layout().directory();
+        let bytes = link.read(0, words.at(count) as u32).await?;
+        let (superblock, records) = bytes.split_at(words.address as usize);
+        self.meet_superblock(superblock);
         Ok(records.chunks(ENTRY_BYTES as usize).map(Entry::decode).collect())
     }
 
@@ -101,16 +147,50 @@ impl Pool {
             return Ok(true);
         }
         self.learn_moves(entries);
+        self.note_missed_moves(entries);
         let had_to_ask = self.try_former_addresses().await;
         self.insist_on_use_of(member)?;
+        // On a busy machine, every one of those tries may have timed out.
+        if !member.has_rival() && !member.moves.borrow().seen.is_empty() && !self.moved_quorum().is_empty() {
+            return Err(member.unreachable("it has moved, and its disk has yet to be compared with the last"));
+        }
         let is_news = |(id, entry): &(MemberId, Entry)| {
             let known = entries.get(usize::from(id.0)).and_then(Option::as_ref);
             let is_elsewhere = known.is_some_and(|known| known < entry && known.address != entry.address);
             entry.has_moved && is_elsewhere && *id != member.id
         };
-        let news = Vec::from_iter(self.directory().into_iter().filter(is_news));
-        let told = try_join_all(news.iter().map(|(id, entry)| publish(self, link, *id, entry))).await;
-        Ok(told.map_err(|lost| member.unreachable(lost))?.is_empty() && !had_to_ask)
+        let news = BTreeMap::from_iter(self.directory().into_iter().filter(is_news));
+        publish_together(self, link, &news).await.map_err(|lost| member.unreachable(lost))?;
+        Ok(news.is_empty() && !had_to_ask)
+    }
+
+    /// C45: a disk that has missed some moves may be the original's, and this process a clone's. It is told nothing until the
+    /// addresses that it has were tried.
+    pub(crate) fn note_missed_moves(&self, entries: &[Option<Entry>]) {
+        for member in self.0.members.borrow().values().filter(|_| !hooks::sabotaged("C45")) {
+            let (entry, mut moves) = (member.entry.borrow(), member.moves.borrow_mut());
+            if let Some(Some(old)) = entries.get(usize::from(member.id.0))
+                && (entry.has_moved
+                    && old.disk == entry.disk
+                    && old.address != entry.address
+                    && *old < *entry)
+                && !moves.addresses.iter().any(|address| **address == old.address)
+            {
+                hooks::probe("pool: a disk had missed a move");
+                moves.addresses.push(old.address.as_str().into());
+            }
+        }
+    }
+
+    /// C46: for a new owner that has read a seat there. A clone may have written that, but not before its moves.
+    pub async fn hear_of_moves(&self, id: MemberId, link: &Link) -> Result<(), PoolError> {
+        // It overlaps that part of C26.
+        if hooks::sabotaged("C46") || hooks::sabotaged("C26.root") {
+            return Ok(());
+        }
+        self.learn_moves(&self.read_entries(link).await.map_err(|lost| self.unreachable(id, lost))?);
+        self.try_former_addresses().await;
+        self.insist_on_use_of(&*self.member(id)?)
     }
 
     /// For a root that too few trusted seats stand for, which a clone may have written. Fails if one of them has moved.
@@ -128,7 +208,7 @@ impl Pool {
         lost.map_or(Ok(()), |(id, _)| Err(self.unreachable(id, "it has just moved or restarted")))
     }
 
-    fn learn_moves(&self, entries: &[Option<Entry>]) {
+    pub(crate) fn learn_moves(&self, entries: &[Option<Entry>]) {
         for (id, entry) in (0..).map(MemberId).zip(entries) {
             entry.iter().filter(|entry| entry.has_moved).for_each(|entry| self.learn(id, entry.clone()));
         }
@@ -147,12 +227,27 @@ impl Pool {
         had_to
     }
 
+    /// D9: one old disk that the pool has been whole with is no part of a clone, whatever moves later.
+    async fn forget_mended_disks(&self) {
+        let may_be_behind = |member: &&Rc<Member>| {
+            let moves = member.moves.borrow();
+            moves.is_behind || !moves.seen.is_empty()
+        };
+        let doubted = Vec::from_iter(self.0.members.borrow().values().filter(may_be_behind).cloned());
+        for member in doubted {
+            if self.is_tallied_afresh(member.id).await {
+                member.moves.borrow_mut().forget_history();
+            }
+        }
+    }
+
     async fn look_for_rivals(&self) {
+        self.forget_mended_disks().await;
         join_all(self.moved_quorum().iter().map(|member| self.look_for_rival(member))).await;
         // A new disk that could not be compared may be a clone's too.
         self.stop_if_forked(|member| {
             let moves = member.moves.borrow();
-            moves.rival.is_some() || moves.tried == moves.addresses.len() && !moves.seen.is_empty()
+            moves.rival().is_some() || moves.tried == moves.addresses.len() && !moves.seen.is_empty()
         });
     }
 
@@ -209,7 +304,11 @@ impl Pool {
         if unnamed.is_empty() || !self.0.belief.is_for_serving.get() || hooks::sabotaged("C26") {
             return Ok(());
         }
-        let unexplained = self.0.unexplained_addresses.borrow().len();
+        // C41: but not by a disk that has moved, since that may be the clone's.
+        let directory = self.directory();
+        let was_replaced =
+            |at: &str| directory.values().any(|it| !it.has_moved && it.may_have_had_a_disk_at(at));
+        let unexplained = self.0.unexplained_addresses.borrow().iter().filter(|at| !was_replaced(at)).count();
         let is_outdated = match unexplained {
             _ if unnamed.iter().any(|member| member.has_rival()) => true,
             0 => false,

@@ -8,15 +8,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tenure_host::{hooks, timeout};
 use tenure_verbs::{Link, LinkLost};
 
 use crate::member::Member;
-use crate::membership::publish;
+use crate::membership::publish_together;
 use crate::order::catch_up;
-use crate::records::{ENTRY_BYTES, Entry};
+use crate::records::Entry;
 use crate::{Lane, MemberId, Pool, PoolError};
 
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -64,13 +64,13 @@ impl Pool {
         // Numbers are given out in order, so the entries end at the first that neither has.
         while copy.len() < (usize::from(self.unused_id().0) + 1).min(words.count as usize) {
             let count = (u32::from(self.unused_id().0) + 1).min(words.count);
-            let records = link.read(words.address, count * ENTRY_BYTES).await?;
-            copy = Vec::from_iter(records.chunks(ENTRY_BYTES as usize).map(Entry::decode));
+            copy = self.read_first_entries(link, count).await?;
             for (id, entry) in (0..).map(MemberId).zip(&copy) {
                 entry.iter().for_each(|entry| self.learn(id, entry.clone()));
             }
         }
         // C26: a clone's moves must not be passed on to its original.
+        self.note_missed_moves(&copy);
         self.try_former_addresses().await;
         let is_news = |(id, entry): &(MemberId, Entry)| {
             let known = copy.get(usize::from(id.0)).and_then(Option::as_ref);
@@ -80,8 +80,7 @@ impl Pool {
             };
             known < Some(entry) && !(*id == member && known.is_none_or(is_elsewhere))
         };
-        let news = Vec::from_iter(self.directory().into_iter().filter(is_news));
-        try_join_all(news.iter().map(|(id, entry)| publish(self, link, *id, entry))).await.map(drop)
+        publish_together(self, link, &self.directory().into_iter().filter(is_news).collect()).await
     }
 
     /// C18: returns once this worker has heard of this many [departures](Pool::departures), or no member has.

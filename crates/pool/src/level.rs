@@ -51,7 +51,12 @@ impl Pool {
         let Some((_, level)) = own else { return };
         self.meet_level(level);
         if let Ok((Superblock { naming, .. }, _)) = Superblock::decode_any_format(record) {
-            self.0.naming.update(|known| known.max(naming));
+            let known = self.0.naming.get();
+            self.0.naming.set(known.max(naming));
+            // S83: a later generation of the same name.
+            if naming > known && naming.name == known.name {
+                self.0.members.borrow().values().for_each(|member| member.note_accepted_loss());
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! Adding a member to a running pool, and moving one. Each can be run again if it is interrupted.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::rc::Rc;
 use std::time::Duration;
@@ -146,7 +147,14 @@ impl Pool {
 
 pub(crate) fn revised(entry: Entry, disk: &Disk) -> Entry {
     let former_addresses = entry.addresses_so_far();
-    Entry { revision: entry.revision + 1, address: disk.address.clone(), former_addresses, ..entry }
+    let has_moved = entry.has_moved && entry.disk == disk.identity();
+    Entry {
+        revision: entry.revision + 1,
+        address: disk.address.clone(),
+        former_addresses,
+        has_moved,
+        ..entry
+    }
 }
 
 /// With the pool's counts, which must not fall if it replaces the entry that had the greatest.
@@ -208,10 +216,7 @@ pub(crate) async fn copy_directory(pool: &Pool, disk: &Disk) -> Result<(), Admin
 }
 
 pub(crate) async fn publish_directory(pool: &Pool, link: &Link) -> Result<(), LinkLost> {
-    join_all(pool.directory().iter().map(|(id, entry)| publish(pool, link, *id, entry)))
-        .await
-        .into_iter()
-        .collect()
+    publish_together(pool, link, &pool.directory()).await
 }
 
 /// For a disk that has just been given a place in the pool.
@@ -244,14 +249,29 @@ pub(crate) async fn publish_all(pool: &Pool, id: MemberId, entry: Entry) {
     pool.post_directory_change().await;
 }
 
-/// Makes one copy of an entry at least as late as `entry`.
 pub(crate) async fn publish(pool: &Pool, link: &Link, id: MemberId, entry: &Entry) -> Result<(), LinkLost> {
-    let address = pool.layout().directory().at(id.0.into());
+    publish_together(pool, link, &[(id, entry.clone())].into()).await
+}
+
+/// Makes one copy of each entry at least as late as that given. C45: it takes one step, since a reader would take the first
+/// of a clone's moves for a lone one, and pass it on.
+pub(crate) async fn publish_together(
+    pool: &Pool,
+    link: &Link,
+    entries: &BTreeMap<MemberId, Entry>,
+) -> Result<(), LinkLost> {
+    let Some((first, last)) = entries.keys().next().zip(entries.keys().last()) else { return Ok(()) };
+    let (address, length) =
+        (pool.layout().directory().at(first.0.into()), u32::from(last.0 - first.0 + 1) * ENTRY_BYTES);
     loop {
-        let old = link.read(address, ENTRY_BYTES).await?;
-        if Entry::decode(&old).is_some_and(|old| old >= *entry)
-            || link.cas(address, ENTRY_BYTES, &old, entry.encode()).await?
-        {
+        let old = link.read(address, length).await?;
+        let mut new = old.to_vec();
+        for (id, record) in (first.0..).map(MemberId).zip(new.chunks_mut(ENTRY_BYTES as usize)) {
+            if let Some(entry) = entries.get(&id).filter(|&it| Entry::decode(record).as_ref() < Some(it)) {
+                record.copy_from_slice(&entry.encode());
+            }
+        }
+        if new == old || link.cas(address, length, &old, new.into()).await? {
             return Ok(());
         }
     }

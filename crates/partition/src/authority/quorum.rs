@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
-use futures_util::future::select;
+use futures_util::future::{select, try_join};
 use futures_util::stream::FuturesUnordered;
 use tenure_host::{hooks, sleep};
 use tenure_pool::{Lane, Lease, MemberId, Members, PartitionId, Pool, PoolError};
@@ -299,7 +299,10 @@ pub(crate) async fn look_again(
         if hooks::sabotaged("C3.look") {
             return Ok(before.clone());
         }
-        let sighting = Sighting::read(pool, id, member, &before.lease.link().await?).await?;
+        let link = before.lease.link().await?;
+        // C46: trust is no proof, since a clone's first root admits the boots that the original's did.
+        let (sighting, ()) =
+            try_join(Sighting::read(pool, id, member, &link), pool.hear_of_moves(member, &link)).await?;
         (sighting.seat == before.sighting.seat).then(|| before.clone()).ok_or(Error::Deposed)
     };
     gather(pool, id, held.iter().map(|held| held.sighting.name.member).collect(), look).await

@@ -129,7 +129,7 @@ pub(super) async fn carry_on(
     progress: Progress<'_>,
 ) -> Result<Wholeness, RepairError> {
     join(tenure_pool::spread_directory(pool), pool.catch_up_members()).await;
-    let goal = Goal::of_order(pool, number).await;
+    let (goal, old) = join(Goal::of_order(pool, number), pool.old_disks()).await;
     let work = async {
         let wholeness = await_wholeness(pool, &goal, progress).await?;
         if !goal.evens_out || !wholeness.is_whole() || !is_uneven(pool).await {
@@ -142,6 +142,10 @@ pub(super) async fn carry_on(
     };
     let Either::Left((outcome, _)) = select(pin!(work), pin!(keep_asking(&goal))).await;
     let wholeness = outcome?;
+    // D9: now, since the operator may move another member before the caretaker has looked.
+    if wholeness.is_whole() && !old.is_empty() {
+        pool.forgive(&old).await;
+    }
     // If that fails, the caretaker finds it done.
     _ = pool.end_repair(Some(number)).await;
     Ok(wholeness)

@@ -22,8 +22,8 @@ use super::overlap::MOST_IN_FLIGHT;
 use super::replay::{Closed, Ending, Replay};
 use crate::Error;
 use crate::error::if_readable;
-use crate::format::place::{Location, Place};
-use crate::format::record::{MARKER_BYTES, Marker};
+use crate::format::place::{Location, Place, UNIT};
+use crate::format::record::{MARKER_BYTES, Marker, Record};
 use crate::format::root::{LogPosition, Run};
 use crate::segments::{Cursor, Segments};
 
@@ -178,13 +178,19 @@ impl Walk {
                 return Ok(Some(self));
             }
         }
-        // If nothing follows the place of the marker, that itself is damaged, and no append can succeed there.
+        // If no record follows the place of the marker, that itself is damaged, and no append can succeed there.
         let LogPosition { segment, offset, .. } = sound.replay.position;
         let (copy, after) =
             (segment.copy_on(self.member).expect("a run lies on one pair"), offset as usize + MARKER_BYTES);
         let bytes =
             segments.read_copy(copy, segment.at(0, segments.geometry.segment_bytes), Lane::Request).await?;
-        Ok(bytes[after..].iter().all(|&byte| byte == 0).then(|| Walk { replay: sound.saved(), ..self }))
+        let is_record =
+            |at: usize| Record::decode(&bytes[at..], Place::new(partition, segment, at)).is_some();
+        let has_record = (offset as usize..bytes.len()).step_by(UNIT).any(is_record);
+        // C47: noise may cover later batches, but none that was saved unless the sound copy is an old disk.
+        let hides_nothing = bytes[after..].iter().all(|&byte| byte == 0)
+            || !has_record && (segments.pool.has_its_tallies(sound.member).await || hooks::sabotaged("C47"));
+        Ok(hides_nothing.then(|| Walk { replay: sound.saved(), ..self }))
     }
 }
 

@@ -153,6 +153,32 @@ impl Pool {
         join_all(self.members().into_iter().map(judge)).await.into_iter().flatten().collect()
     }
 
+    /// C47: whether most keepers have a tally of the member's disk, and that lacks none of them.
+    pub async fn has_its_tallies(&self, member: MemberId) -> bool {
+        self.tallies_of(member).await.is_some_and(|(own, tallies)| {
+            tallies.len() >= self.majority() && !tallies.iter().any(|tally| tally.may_be_lacked_by(&own))
+        })
+    }
+
+    /// D9: whether most keepers tally the member's present boot. For an old disk, the pool has then been whole with it.
+    pub(crate) async fn is_tallied_afresh(&self, member: MemberId) -> bool {
+        self.tallies_of(member).await.is_some_and(|(own, tallies)| {
+            tallies.iter().filter(|tally| tally.boot.get() == own.boot as u64).count() >= self.majority()
+        })
+    }
+
+    /// With the history of its disk, if this worker uses that.
+    async fn tallies_of(&self, member: MemberId) -> Option<(Greeting, Vec<Tally>)> {
+        let link = self.member(member).ok()?.admitted.any_live().filter(|_| !self.needs_witnesses())?;
+        let (own, keepers) = (history_of(&link), self.keepers());
+        let read = async |keeper| {
+            let tallies = self.read_tallies(&self.side_link(keeper).await.ok()?).await?;
+            tally_in(&tallies, member).filter(|tally| tally.is_of(&own))
+        };
+        let tallies = self.ask_keepers(&keepers, read).await;
+        (!link.is_lost()).then_some((own, tallies))
+    }
+
     /// Those disks are the members' own from now on. False unless most keepers know that.
     pub async fn forgive(&self, old: &BTreeMap<MemberId, Greeting>) -> bool {
         let revise =

@@ -2,17 +2,20 @@
 
 use std::cell::RefCell;
 use std::pin::pin;
+use std::rc::Rc;
 
 use futures_util::future::{Either, select};
 use tenure_memory::testing::TestNode;
-use tenure_pool::{ForkNews, MemberId, Options, Pool, add_member, declare_lost, init, set_address};
-use tenure_verbs::Secrets;
+use tenure_pool::{ForkNews, MemberId, Options, Pool, add_member, checksum, declare_lost, init, set_address};
+use tenure_verbs::{Link, Secrets};
 
 use crate::support::{
     addresses, await_bar, copy_disk, eventually, format, open, options, replace_disk, run, start, word, write,
 };
 
 const MOVED: MemberId = MemberId(1);
+const DIRECTORY_AT: u64 = 256;
+const ENTRY_BYTES: u32 = 256;
 const VERDICT: &str = "this pool runs twice";
 
 async fn four_members(copies: u32) -> Vec<TestNode> {
@@ -49,6 +52,15 @@ async fn share_the_fourth(nodes: &mut [TestNode], copies: &[TestNode]) {
     .await;
 }
 
+async fn connect(node: &TestNode) -> Link {
+    eventually(async || Link::connect(node.address(), &Secrets::none(), Rc::default()).await.ok()).await
+}
+
+async fn copy_directory(from: &TestNode, to: &TestNode) {
+    let entries = connect(from).await.read(DIRECTORY_AT, 4 * ENTRY_BYTES).await.unwrap();
+    connect(to).await.write(DIRECTORY_AT, 4 * ENTRY_BYTES, entries).await.unwrap();
+}
+
 fn knows_of(worker: &Pool, copies: &[TestNode]) -> bool {
     (0..).zip(copies).all(|(id, copy)| worker.address(MemberId(id)).as_deref() == Some(copy.address()))
 }
@@ -71,7 +83,13 @@ fn a_running_worker_does_not_follow_the_moves_of_a_clone_even_if_its_own_disks_a
             write(&running, MemberId(0)).await;
             let written = write(&running, MOVED).await;
             nodes[..stopped].iter_mut().for_each(TestNode::stop);
-            share_the_fourth(&mut nodes, &copies).await;
+            if stopped == 0 {
+                // C45: no worker would tell it now, but one of an earlier release does.
+                nodes[3].restart();
+                copy_directory(&copies[0], &nodes[3]).await;
+            } else {
+                share_the_fourth(&mut nodes, &copies).await;
+            }
             eventually(async || {
                 running.refresh_directory().await;
                 let has_heard = knows_of(&running, &copies);
@@ -133,6 +151,22 @@ fn a_running_worker_follows_real_moves_and_stops_for_good_whenever_two_old_disks
             await_stop(&running).await;
             nodes[0].stop();
             await_stop(&running).await;
+        }
+    });
+}
+
+#[test]
+fn a_clones_worker_that_can_reach_the_original_stops_before_it_writes_to_their_shared_member() {
+    run(async {
+        for copy_count in [1, 2] {
+            let mut nodes = four_members(copy_count).await;
+            let copies = move_three(&mut nodes).await;
+            nodes.iter_mut().for_each(TestNode::restart);
+            let before = connect(&nodes[3]).await.synced_count();
+            let stranger = open(&copies).await;
+            assert!(word(&stranger, MemberId(3)).await.is_err());
+            await_stop(&stranger).await;
+            assert_eq!(connect(&nodes[3]).await.synced_count(), before);
         }
     });
 }
@@ -235,6 +269,19 @@ fn earlier_moves_do_not_keep_a_worker_from_starting_while_a_member_that_it_spell
     });
 }
 
+/// Makes its entries what 65813d0e would have written.
+async fn forget_former_addresses(node: &TestNode) {
+    let link = connect(node).await;
+    let mut entries = link.read(DIRECTORY_AT, 4 * ENTRY_BYTES).await.unwrap().to_vec();
+    for entry in entries.chunks_mut(ENTRY_BYTES as usize) {
+        let (fields, sum) = entry.split_last_chunk_mut().unwrap();
+        assert_eq!(*sum, checksum(fields).to_le_bytes());
+        fields[224..232].fill(0);
+        *sum = checksum(fields).to_le_bytes();
+    }
+    link.write(DIRECTORY_AT, 4 * ENTRY_BYTES, entries.into()).await.unwrap();
+}
+
 #[test]
 fn a_silent_address_is_taken_for_a_replaced_members_only_if_that_had_it() {
     run(async {
@@ -252,6 +299,11 @@ fn a_silent_address_is_taken_for_a_replaced_members_only_if_that_had_it() {
         given.iter_mut().for_each(TestNode::stop);
         given.extend(nodes.split_off(2));
         nodes.iter_mut().for_each(TestNode::restart);
+        await_bar(&open(&given).await, MOVED).await;
+
+        for node in nodes.iter().chain(&given[2..]) {
+            forget_former_addresses(node).await;
+        }
         await_bar(&open(&given).await, MOVED).await;
     });
 }

@@ -13,7 +13,7 @@ use super::puppet::Puppet;
 use super::seats::{NOTICE, read_afresh};
 use crate::scenario::bad_node::Ailment;
 use crate::scenario::cluster::{Cluster, MemoryNode};
-use crate::world::Death;
+use crate::world::{Death, Effect, Step, Trap};
 
 const COPIED: [usize; 2] = [0, 1];
 const SHARED: usize = 2;
@@ -28,12 +28,12 @@ struct Fork {
 
 impl Fork {
     /// Afterwards the original runs again, and knows nothing of it.
-    async fn make(cluster: &Rc<Cluster>) -> Outcome<Fork> {
+    async fn make(cluster: &Rc<Cluster>, copied: [usize; 2], shared: usize) -> Outcome<Fork> {
         let nodes = cluster.memory_nodes();
         let (originals, copies) =
-            (COPIED.map(|it| nodes[it].clone()), COPIED.map(|_| cluster.add_memory_node()));
+            (copied.map(|it| nodes[it].clone()), copied.map(|_| cluster.add_memory_node()));
         let fork = Fork { cluster: cluster.clone(), originals, copies };
-        let untold = nodes[SHARED].drive.platters.borrow().clone();
+        let untold = nodes[shared].drive.platters.borrow().clone();
         fork.stop_originals();
         for (original, copy) in fork.originals.iter().zip(&fork.copies) {
             cluster.replace_disk(copy, original.drive.platters.borrow().clone());
@@ -46,7 +46,7 @@ impl Fork {
         }
         drop(operator);
         fork.use_clone(1).await?;
-        cluster.replace_disk(&nodes[SHARED], untold);
+        cluster.replace_disk(&nodes[shared], untold);
         fork.originals.iter().for_each(|node| node.ailment.set(None));
         sleep(NOTICE).await;
         Ok(fork)
@@ -56,14 +56,22 @@ impl Fork {
         self.originals.iter().for_each(|node| self.cluster.afflict(node, Ailment::Dead(Death::Kill)));
     }
 
-    /// It writes no value, so the clone's are old ones.
-    async fn use_clone(&self, takeovers: usize) -> Outcome {
+    async fn start_worker(&self, reaches_originals: bool) -> Outcome<Puppet> {
+        let (world, machine) = (&self.cluster.world, self.cluster.new_machine());
+        for original in self.originals.iter().filter(|it| !reaches_originals && it.ailment.get().is_none()) {
+            world.network.cut(world, machine, original.machine, 1000 * NOTICE);
+        }
         let swap =
             || self.originals.iter().zip(&self.copies).for_each(|(a, b)| self.cluster.swap_places(a, b));
         swap();
-        let worker = Puppet::start(&self.cluster).await;
+        let worker = Puppet::start_on(&self.cluster, machine).await;
         swap();
-        let worker = worker?;
+        Ok(worker?)
+    }
+
+    /// It writes no value, so the clone's are old ones. It would stop if it reached the originals (C45).
+    async fn use_clone(&self, takeovers: usize) -> Outcome {
+        let worker = self.start_worker(false).await?;
         for _ in 0..takeovers {
             // The shared member may show it the original's root, whose log it lacks.
             _ = worker
@@ -81,11 +89,14 @@ impl Fork {
 }
 
 pub async fn meet_a_clone(cluster: &Rc<Cluster>) -> Outcome {
+    if cluster.world.dice.one_in(3) {
+        return share_a_seat_with_a_clone(cluster).await;
+    }
     Puppet::owner(cluster).await?.kill();
     let absentee = Puppet::start(cluster).await?;
     absentee.cut_from(&[0, 1, SHARED]);
     sleep(NOTICE).await;
-    let fork = Fork::make(cluster).await?;
+    let fork = Fork::make(cluster, COPIED, SHARED).await?;
     let shared = cluster.memory_nodes().swap_remove(SHARED);
     cluster.afflict(&shared, Ailment::Dead(Death::Kill));
     fork.use_clone(TAKEOVERS).await?;
@@ -118,6 +129,41 @@ pub async fn meet_a_clone(cluster: &Rc<Cluster>) -> Outcome {
         _ = (reader.take_over().await, reader.read().await);
     }
     Ok(())
+}
+
+/// C45, C46: a clone's heir takes the shared seat, ends the log by the copy there, and dies around its first root. The original's owner
+/// has gone on without that member.
+async fn share_a_seat_with_a_clone(cluster: &Rc<Cluster>) -> Outcome {
+    // The first seat gets an heir's root before that admits the boots of the others.
+    let (copied, shared, dice) = ([1, 2], 0, &cluster.world.dice);
+    Puppet::owner(cluster).await?.kill();
+    let fork = Fork::make(cluster, copied, shared).await?;
+    let (owner, heir) = (Puppet::owner(cluster).await?, Puppet::start(cluster).await?);
+    for member in 0..3 {
+        heir.hold_lease(member).await?;
+    }
+    sleep(2 * NOTICE).await;
+    owner.cut_from(&[shared]);
+    owner.write().await?;
+
+    let reaches_originals = dice.one_in(3);
+    if let Ok(stranger) = fork.start_worker(reaches_originals).await {
+        let (machines, effect) = (vec![stranger.process.machine], Effect::Die(Death::Kill));
+        cluster.world.arm(Trap {
+            machines,
+            step: Step::SendRootSwap,
+            spared: 3 + dice.below(4) as u64,
+            effect,
+        });
+        _ = stranger.order(async |stage| stage.actor.site.take_over(0, u32::MAX).await.map(drop)).await;
+        sleep(5 * NOTICE).await;
+        stranger.kill();
+    }
+    owner.kill();
+    heir.cut_from(&copied[..1]);
+    let outcome = heir.take_over().await.and(heir.read().await);
+    // A clone that could tell has left the original alone. Otherwise an error will do.
+    Ok(if reaches_originals { outcome } else { Ok(()) }?)
 }
 
 /// All three are copied and no move is recorded. The original comes back while a worker serves the copy.

@@ -32,7 +32,7 @@ pub async fn own_rotten_records(owner: Actor) -> Outcome {
         }
     }
     for member in pool.members() {
-        spoil_the_doomed(&pool, member).await?;
+        spoil_the_doomed(&pool, member, false).await?;
     }
     for _ in 0..3 {
         partition.cycle().await?;
@@ -61,6 +61,7 @@ pub async fn own_rotten_records(owner: Actor) -> Outcome {
 }
 
 /// C33: a record of the open run rots on one copy, and the other restarts with the owner. That one may lack later writes.
+/// C47: or noise covers that record and all that follow it.
 pub async fn restart_beside_the_rotten(cluster: &Rc<Cluster>) -> Outcome {
     let (owner, pool, dice) =
         (Puppet::owner(cluster).await?, cluster.open_pool().await?, &cluster.world.dice);
@@ -72,23 +73,41 @@ pub async fn restart_beside_the_rotten(cluster: &Rc<Cluster>) -> Outcome {
     for _ in 0..dice.below(3) {
         owner.write().await?;
     }
-    spoil_the_doomed(&pool, MemberId(rotten)).await?;
+    let (is_noise, is_old) = (dice.one_in(2), dice.one_in(2));
+    spoil_the_doomed(&pool, MemberId(rotten), is_noise).await?;
+    for member in pool.members() {
+        pool.read(member, Lane::Request, 0, 1).await?;
+    }
+    for position in 0..Pool::LEDGERS {
+        pool.ledger(position).update_tallies().await;
+    }
     owner.kill();
-    match dice.one_in(2) {
+    match is_old {
         true => cluster.replace_disk(&restarted, snapshot),
         false => restarted.kill(&cluster.world, Death::Kill),
     }
     sleep(REST).await;
+    if is_noise && is_old {
+        // Both copies of a write may be gone, and then only an error is right.
+        let heir = Puppet::start(cluster).await?;
+        let taken = heir.order(async |stage| stage.actor.site.take_over(0, u32::MAX).await.map(drop)).await;
+        heir.kill();
+        if let Err(Error::Damaged { .. }) = taken {
+            return Ok(());
+        }
+    }
     read_afresh(cluster, &[]).await
 }
 
-async fn spoil_the_doomed(pool: &Pool, member: MemberId) -> Outcome {
+async fn spoil_the_doomed(pool: &Pool, member: MemberId, to_the_end: bool) -> Outcome {
     let link = pool.link(member, Lane::Bulk).await?;
     for address in (0..pool.segment_count(member)).map(|index| pool.segment_address(member, index)) {
         let bytes = link.read(address, SEGMENT_BYTES).await?;
         if let Some(at) = bytes.windows(DOOMED_VALUE.len()).position(|window| window == DOOMED_VALUE) {
             // The byte before the value belongs to the record's head.
-            link.write(address + at as u64 - 1, 1, Bytes::from(vec![!bytes[at - 1]])).await?;
+            let end = if to_the_end { bytes.len() } else { at };
+            let noise = Bytes::from_iter(bytes[at - 1..end].iter().map(|byte| !byte));
+            link.write(address + at as u64 - 1, noise.len() as u32, noise).await?;
         }
     }
     Ok(())
