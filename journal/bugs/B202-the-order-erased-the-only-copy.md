@@ -34,9 +34,13 @@ The disk was kept, but the order still gave it up beside a snapshot that was new
 It takes a snapshot that keeps the files' inodes, as a device's does, from the last half second; the death of its partner in that time; and the death of every compute node that wrote then, before it tells a keeper. `snapshot_of_the_last_moment --in-place` shows it.
 
 Take two histories. In one, power fails everywhere at some instant, and node A never returns. In the other, B's device is snapshotted at that instant, one more write is acknowledged by A and B, power fails, and B is restored.
-The write touched only A, B and a process that is dead. So all that survives is the same, bit for bit, and whatever serves the first serves the second. There are two ways out, and neither was built:
+The write touched only A, B and a process that is dead. So all that survives is the same, bit for bit, and whatever serves the first serves the second. Each way out breaks another promise:
 
 | Option | Price |
 |---|---|
 | Never give a member up beside a partner that has restarted | After any power cut that one disk does not survive, its keys stay down until an operator accepts a loss. That is [B249](B249-the-order-slept-after-a-power-cut.md) again. |
 | Tell a third node of each batch before it is acknowledged | It must follow the two syncs, or a batch in flight at a power cut would look like a lost one. So every write would wait for two syncs in turn. |
+
+The second is not enough either. Let the third node of three stop at the instant of the snapshot, as the script has it. Writes must go on while any one node is down, so that write can be told to no third node.
+A note on B that it writes without a witness comes after the snapshot, and is lost with it. The two histories are again the same on every disk that survives.
+So a pool of three cannot have all of these: writes while one node is down, an order that acts after a power cut, and no loss here. A larger pool could, at the price in the table, unless its witnesses stop too.

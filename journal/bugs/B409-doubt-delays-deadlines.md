@@ -4,5 +4,5 @@
 - **Showed as** 1.0 s for each `SET PX` and `TIME`, on a node whose machine was 5 s ahead, while one of the two other machines was frozen.
 - **Cause.** Doubt counted as being outvoted, and each vote waited for the missing clock.
 - **Fix.** A clock that is within the two possible times is not outvoted.
-- **Test.** `doubt_delays_deadlines` in tests/known-bugs.
+- **Test.** The guard `doubt_delays_deadlines`.
 - **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Every round exempts every member that the command has an address for. The manual now says to record such a copy with `move-memory`, which was always needed.
 
-**Test.** The script `two_losses_at_new_addresses`, which CI does not run.
+**Test.** The guard `two_losses_at_new_addresses`.
 
 **Cost.** None.
