@@ -9,3 +9,4 @@
   `announce` (`node/leaving.rs`) sends the push only once the leaver is out of the map, and behind the replies that it owes.
 - **Suggested fix.** Keep a leaver in the maps that node-redis gets until it has announced, or list this among the errors that are left.
 - **Test.** `tests/known-bugs/run BINARY B168` (`overlapping_leave_fails_node_redis`).
+- **On Valkey Cluster 9.1,** by `loads.on_valkey`, the script got `DisconnectsClientError` within two rounds, in 4 runs of 4, and its control passed. Tenure's one run beside those got it in the seventh. Neither was traced.

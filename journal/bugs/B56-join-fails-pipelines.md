@@ -10,3 +10,4 @@
 - **Left.** A pipeline of one command is the same bytes as that command: `join_gives_errors --short`. A pipeline right behind a redirect of its slot may not overtake it.
   ioredis fails whenever its map changes with commands queued, and no node sees its queue: `--auto-pipelining`. On Valkey 9.1, moving 384 slots gave it 100 such errors.
 - **Test.** `serving::libraries::pipelines_are_forwarded_for_libraries_that_would_report_their_redirects`, which fails without the fix. The script passed 3 runs of 3, each of six joins.
+- **On Valkey Cluster 9.1,** by `loads.on_valkey`, the first join gave the same errors in 4 runs of 4 of each script: 23 to 31 `MOVED`s, and 9 to 19 of ioredis's. Both controls passed.

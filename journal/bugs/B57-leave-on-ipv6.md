@@ -8,3 +8,4 @@
 - **Cost.** Such a leave takes 35 s if a client is idle.
 - **Left.** A client that is idle for all that time, and sends within 5 s of the close: `leave_on_ipv6`. The push can carry host names, which was tried only on IPv4.
 - **Test.** `serving::libraries::a_leaver_stays_for_a_node_redis_that_it_cannot_tell`, which fails without the fix.
+- **On Valkey Cluster 9.1,** by `loads.on_valkey`, the script had 20 of 60 reads time out after 5 s, in both runs, where Tenure had 21. Valkey does that on IPv4 too. Its emptied leaver stayed for 10 s.

@@ -9,3 +9,5 @@ Status: open, and beyond any server.
 - **Why it stays.** An idle go-redis reads no socket and runs no timer, so nothing reaches it. Its next call dials the old address, and `Watch` tries only that one. A leaver that stayed longer would only move the limit.
   On a Valkey 9.1 cluster, after a node was emptied, removed and stopped, the same 3 of 3 transactions and 3 of 3 watches failed. The manual gives the remedy.
 - **Test.** `tests/known-bugs/run BINARY B76` (`go_quiet_client_after_leave`).
+- **On Valkey Cluster 9.1,** by `loads.on_valkey`, the script's six watches got the same error, in both runs. Its transactions passed there, but that depends on the key.
+  With twelve keys, on either server, all transactions failed whose keys had gone to one of the two nodes that stayed, and none of the others. By its source, go-redis retries `MULTI` and `EXEC` at a random slot's node, and fails if that is the key's.

@@ -2,6 +2,9 @@
 request for a key that it had: a command, a pipeline, a transaction or a watch.
 
 Right: "joins and leaves give these libraries no errors". --control: nobody leaves.
+
+Valkey Cluster fails the watches in the same way. On both, whether a transaction fails depends on who has its key now:
+python3 -m loads.on_valkey valkey-server go_quiet_client_after_leave
 """
 
 import signal

@@ -4,6 +4,8 @@ sends single commands.
 
 Right: "joins and leaves give these libraries no errors". --control leaves out the joins.
 
+Valkey Cluster gives the same errors with --short and --auto-pipelining:
+python3 -m loads.on_valkey valkey-server join_gives_errors --short
 """
 
 import json

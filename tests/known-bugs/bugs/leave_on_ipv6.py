@@ -3,6 +3,8 @@ then reads its keys.
 
 Right: "joins and leaves give these libraries no errors". --control uses IPv4.
 
+Valkey Cluster gives the same errors, on IPv4 too: python3 -m loads.on_valkey valkey-server leave_on_ipv6
+
 Needs the address ::1.
 """
 

@@ -2,6 +2,8 @@
 others leave, as in a rolling update. The pool is 10 ms away, so that requests are nearly always in flight.
 
 Right: "joins and leaves give these libraries no errors". --control: no node joins or leaves.
+
+Valkey Cluster gives the same error: python3 -m loads.on_valkey valkey-server overlapping_leave_fails_node_redis
 """
 
 import json
