@@ -43,6 +43,8 @@ const SABOTAGES: &[&str] = &[
     "S11.paused",
     "S111",
     "S123",
+    "S124",
+    "S125",
     "S12.final",
     "S15",
     "S15.giver",

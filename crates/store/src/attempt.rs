@@ -17,6 +17,7 @@ use crate::meter::{BUDGET_TIME, LENGTHY_TIME, Meter};
 use crate::ownership::Queues;
 use crate::pages::{PageWork, Pinned, Replaced, Settlement, Shelf, extent_in};
 use crate::staging::{Effects, changed, has_put};
+use crate::told_time::Readings;
 use crate::view::{Cached, Seen, View};
 use crate::{Access, Operation, Refusal, Time};
 
@@ -34,6 +35,7 @@ struct Timing {
     time: Time,
     at: Instant,
     origin_ms: Cell<Option<u64>>,
+    unix_us: u64,
 }
 
 /// By all of an attempt's executions.
@@ -51,7 +53,7 @@ struct Execution {
     impact: Impact,
     meter: Meter,
     progress: Option<Box<dyn Any>>,
-    first_us: OnceCell<u64>,
+    readings: Readings,
 }
 
 impl<O: Operation> Run<O> {
@@ -76,22 +78,25 @@ impl<O: Operation> Run<O> {
         self.pin(wanted, &mut held, 0).await?;
         confirmation.await;
         self.pass_outlet(bytes).await;
-        let (timing, mut spent) =
-            (Timing { time: clock.time(), at: now(), origin_ms: Cell::new(None) }, Spent::default());
-        let Execution { mut changes, pages, impact, meter, first_us, .. } = loop {
-            let knew_told_time = self.ownership.knows_told_time.get();
+        let (time, mut spent) = (clock.time(), Spent::default());
+        let timing =
+            Timing { time, at: now(), origin_ms: Cell::new(None), unix_us: clock.refine(time.latest_ms) };
+        let knew_told_time = self.ownership.knows_told_time.get();
+        let lookout = self.with_job(|job| job.work.may_reach()).then(|| self.ownership.lookouts.post());
+        let Execution { mut changes, pages, impact, meter, readings, .. } = loop {
             let mut execution = self.execute(&mut held, &timing, &mut spent).await?;
-            if execution.pages.has_missed() {
-                hooks::probe("store: a job lacked a page, and was executed again");
-            } else if knew_told_time || !self.has_stepped_back(execution.first_us.get()).await? {
+            if !execution.pages.has_missed() {
                 break execution;
-            } else {
-                // It is not the job's fault that it runs twice.
-                spent.running = Duration::ZERO;
             }
+            hooks::probe("store: a job lacked a page, and was executed again");
             self.with_job(|job| job.work.forget_reply());
             self.pin(execution.pages.take_missed(), &mut held, 0).await?;
         };
+        if !knew_told_time && self.has_stepped_back(readings.first_told_us()).await?
+            || lookout.is_some_and(|it| self.with_job(|job| it.has_seen_any(&job.hashes)))
+        {
+            return Err(Stop::Behind);
+        }
         let reply_bytes = self.with_job(|job| job.work.reply_bytes());
         if self.with_job(|job| job.exceeds_share(self.promise.borrow().as_deref())) {
             return Err(Stop::NoShare(reply_bytes));
@@ -115,13 +120,16 @@ impl<O: Operation> Run<O> {
             origin: timing.origin_ms.get().map(|unix_ms| Origin { at: timing.at, unix_ms }),
             settlement: self.settle(&changes, pages, &mut held, meter.bytes()).await?,
         };
-        let tells_time = first_us.get().is_some();
+        let tells_time = readings.first_told_us().is_some();
+        if tells_time || !changes.is_empty() {
+            self.with_job(|job| self.ownership.lookouts.note(&job.hashes));
+        }
         Ok(Executed { changes, charge: self.charge.take(), own_bytes: meter.own_bytes, effects, tells_time })
     }
 
     /// S123. Whether an execution has read a `TIME` that an earlier owner had passed.
-    async fn has_stepped_back(&self, first_us: Option<&u64>) -> Result<bool, Stop> {
-        let Some(&first_us) = first_us else { return Ok(false) };
+    async fn has_stepped_back(&self, first_us: Option<u64>) -> Result<bool, Stop> {
+        let Some(first_us) = first_us else { return Ok(false) };
         let told_us = Box::pin(self.ownership.inherit_told_time(&self.partition)).await;
         Ok(first_us <= told_us.map_err(|error| Stop::Refused(error.into()))?)
     }
@@ -143,7 +151,7 @@ impl<O: Operation> Run<O> {
             impact: Impact::default(),
             meter,
             progress: None,
-            first_us: OnceCell::new(),
+            readings: Readings::reserved(timing.unix_us),
         };
         loop {
             if spent.running >= BUDGET_TIME {
@@ -170,7 +178,7 @@ impl<O: Operation> Run<O> {
 
     fn execute_slice(
         &self,
-        Execution { mut changes, pages, impact, meter, progress, first_us }: Execution,
+        Execution { mut changes, pages, impact, meter, progress, readings }: Execution,
         (stored, firsts): (&[Stored<'_>], &[u32]),
         held: &Held<'_>,
         timing: &Timing,
@@ -198,7 +206,7 @@ impl<O: Operation> Run<O> {
             clock: &shared.clock,
             time: timing.time.into(),
             origin_ms: &timing.origin_ms,
-            first_us: &first_us,
+            readings: &readings,
             shelf: &shelf,
             pages,
             impact,
@@ -208,7 +216,7 @@ impl<O: Operation> Run<O> {
         lines.job_mut(self.position).work.execute(&mut keys);
         let Keys { pages, impact, meter, progress, .. } = keys;
         ownership.note_page_hits(cache);
-        Execution { changes, pages, impact, meter, progress, first_us }
+        Execution { changes, pages, impact, meter, progress, readings }
     }
 
     /// S19: finds out which heads the changes replace, and what becomes of their pages.

@@ -35,6 +35,8 @@ pub(crate) struct Batch<O> {
     unfed: FxHashSet<u32>,
     /// Every (session, key) among the jobs, hashed. A collision only makes a job wait needlessly.
     involved: FxHashSet<u64>,
+    /// The session and group of each job that may reach.
+    reachers: FxHashSet<(u64, u16)>,
     /// Has a bit for each key of the writes and the jobs, which spares most reads a look at the tables.
     pub filter: Filter,
 }
@@ -53,6 +55,7 @@ impl<O> Default for Batch<O> {
             expired: Vec::new(),
             unfed: FxHashSet::default(),
             involved: FxHashSet::default(),
+            reachers: FxHashSet::default(),
             filter: Filter::default(),
         }
     }
@@ -106,6 +109,12 @@ impl<O: Operation> Batch<O> {
         self.may_concern(hash) && self.involved.contains(&(session ^ hash.full))
     }
 
+    /// Whether a job of the same session here could reach this one's keys.
+    #[inline]
+    pub fn may_reach_for(&self, job: &Job<O>) -> bool {
+        !self.reachers.is_empty() && self.reachers.contains(&(job.session, job.work.group()))
+    }
+
     pub fn write(&mut self, hash: KeyHash, key: &[u8], value: Option<Value>) {
         self.filter.add(hash);
         let writes = Rc::get_mut(&mut self.writes).expect("a batch in flight takes no more writes");
@@ -151,6 +160,9 @@ impl<O: Operation> Batch<O> {
     pub fn attach(&mut self, job: Job<O>) {
         self.involved.extend(job.hashes.iter().map(|hash| job.session ^ hash.full));
         job.hashes.iter().for_each(|&hash| self.filter.add(hash));
+        if job.work.may_reach() {
+            self.reachers.insert((job.session, job.work.group()));
+        }
         self.jobs.push(job);
     }
 
@@ -168,6 +180,7 @@ impl<O: Operation> Batch<O> {
     pub fn drain_into(&mut self, jobs: &mut impl Extend<Job<O>>) {
         self.forget_writes();
         self.involved.clear();
+        self.reachers.clear();
         self.filter = Filter::default();
         jobs.extend(self.jobs.drain(..));
     }

@@ -68,7 +68,7 @@ pub(crate) enum Stop {
     NoRoom(usize),
     /// S110: its reply needs about this many, and its caller's share is full.
     NoShare(usize),
-    /// It has reached for a key, and another job is ahead of it there.
+    /// Another job is ahead of it on a key that it has reached, or has gone by a later time (S123, S125).
     Behind,
     Refused(Refusal),
 }

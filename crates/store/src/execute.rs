@@ -15,6 +15,7 @@ use crate::ownership::{Finished, Ownership, Queues};
 use crate::pages::{PageWork, Shelf};
 use crate::staging::{Effects, changed, has_put};
 use crate::stats::count;
+use crate::told_time::Readings;
 use crate::view::{Cached, Dependency, LONG_VALUE_BYTES, Missing, Seen, State, View};
 use crate::{Access, Length, Operation};
 
@@ -169,7 +170,7 @@ impl<O: Operation> Ownership<O> {
             return Err(Delay::Costly);
         }
         let expired = view.remove_expired(stored, changes);
-        let (clock, origin_ms, first_us) = (&*self.shared.clock, &Cell::new(None), &OnceCell::new());
+        let (clock, origin_ms, readings) = (&*self.shared.clock, &Cell::new(None), &Readings::default());
         if time.get().is_some() && !clock.is_confirmed(job.arrived) {
             return Err(Delay::Time);
         }
@@ -206,7 +207,7 @@ impl<O: Operation> Ownership<O> {
             clock,
             time,
             origin_ms,
-            first_us,
+            readings,
             shelf: &shelf,
             pages: PageWork::default(),
             impact: Impact::default(),
@@ -219,7 +220,7 @@ impl<O: Operation> Ownership<O> {
             // The job's lines do not guard the pages of a head that is being replaced.
             return Err(if precedes { Delay::Costly } else { Delay::Pages(keys.pages.take_missed()) });
         }
-        let tells_time = first_us.get().is_some();
+        let tells_time = readings.first_told_us().is_some();
         if keys.progress.is_some()
             || tells_time && !self.knows_told_time.get()
             || keys.meter.put_bytes > CHEAP_BYTES
@@ -235,6 +236,9 @@ impl<O: Operation> Ownership<O> {
         // A batch confirms the time that its lifetimes count from.
         if has_used_time && (is_unchanged || origin_ms.get().is_none()) && !clock.is_confirmed(job.arrived) {
             return Err(Delay::Time);
+        }
+        if has_used_time && !is_unchanged || tells_time {
+            self.lookouts.note(&job.hashes);
         }
         if is_unchanged && tells_time {
             return Ok(self.stage_told_time(queues));
@@ -279,6 +283,7 @@ impl<O: Operation> Ownership<O> {
                 job.hashes.iter().for_each(|&hash| loading.forget(self.identity(hash)));
             }
         }
+        let dependency = dependency.max(queues.last_reaching_for(&job));
         match self.issue_receipt(queues, &mut job, dependency) {
             Dependency::None => self.await_confirmation(partition, queues, job, finished),
             Dependency::Flying => queues.flying.attach(job),

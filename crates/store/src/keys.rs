@@ -12,6 +12,7 @@ use tenure_partition::Value;
 use crate::costly::reach::Reach;
 use crate::meter::Meter;
 use crate::pages::{FindPage, PageWork};
+use crate::told_time::Readings;
 use crate::versions::{Table, Versions};
 use crate::{Clock, Time};
 
@@ -79,8 +80,7 @@ pub struct Keys<'a> {
     pub(crate) time: OnceCell<Time>,
     /// What `now_ms` returned, if it was called.
     pub(crate) origin_ms: &'a Cell<Option<u64>>,
-    /// What `next_us` first returned, if it was called.
-    pub(crate) first_us: &'a OnceCell<u64>,
+    pub(crate) readings: &'a Readings,
     /// What holds each stored value, for a costly job. Otherwise empty.
     pub(crate) gathered: &'a [Option<Value>],
     /// Only a costly job has one. It has the values of the keys that come after those in `stored`.
@@ -103,9 +103,7 @@ impl Keys<'_> {
 
     /// As [`Keys::now_ms`], in microseconds that rise with each call. The operation then waits for a batch (S123).
     pub fn next_us(&self) -> u64 {
-        let unix_us = self.clock.refine(self.now_ms());
-        self.first_us.get_or_init(|| unix_us);
-        unix_us
+        self.readings.next_us(self.clock, self.now_ms())
     }
 
     pub fn has_passed(&self, deadline_ms: u64) -> bool {

@@ -36,6 +36,7 @@ mod holding;
 mod intake;
 mod job;
 mod keys;
+mod later_times;
 mod lines;
 mod listing;
 mod loads;

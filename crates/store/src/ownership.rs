@@ -14,6 +14,7 @@ use crate::confirmation::{Confirmations, Unconfirmed};
 use crate::feed::Feed;
 use crate::flight::Flight;
 use crate::job::{Job, JobState};
+use crate::later_times::Lookouts;
 use crate::lines::Lines;
 use crate::loads::Loads;
 use crate::pages::Paging;
@@ -52,6 +53,7 @@ pub(crate) struct Ownership<O> {
     pub has_reviewed_all: Cell<bool>,
     /// See [`crate::told_time`].
     pub knows_told_time: Cell<bool>,
+    pub lookouts: Lookouts,
     pub resuming: Cell<bool>,
     /// A handover is waiting for the running cycle, so no other may start.
     pub cycles_barred: Cell<bool>,
@@ -162,6 +164,7 @@ impl<O: Operation> Ownership<O> {
             cycling: Cell::new(false),
             has_reviewed_all: Cell::new(false),
             knows_told_time: Cell::new(false),
+            lookouts: Lookouts::default(),
             resuming: Cell::new(false),
             cycles_barred: Cell::new(false),
             is_last_batch: Cell::new(false),

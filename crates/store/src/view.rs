@@ -231,6 +231,20 @@ impl<O: Operation> Queues<O> {
         }
     }
 
+    /// S124: the later batch with a script that this job must not pass. If that runs again, it may reach other keys.
+    #[inline(always)]
+    pub fn last_reaching_for(&self, job: &Job<O>) -> Dependency {
+        if hooks::sabotaged("S124") {
+            Dependency::None
+        } else if self.staged.may_reach_for(job) {
+            Dependency::Staged
+        } else if self.flying.batches.iter().any(|flying| flying.batch.may_reach_for(job)) {
+            Dependency::Flying
+        } else {
+            Dependency::None
+        }
+    }
+
     /// The key's newest write that is not committed.
     #[inline(always)]
     pub fn pending(&self, hash: KeyHash, key: &[u8]) -> Option<(&Write, Dependency)> {

@@ -333,7 +333,7 @@ impl Recipe {
             "S123" => Recipe::Drill(Drill::EarlierHeir),
             "S51" => Recipe::Drill(Drill::RepeatedReading),
             "S11.field" => Recipe::Drill(Drill::ExpiredField),
-            "S33.session" | "S33.place" | "S99" => Recipe::Drill(Drill::UndeclaredKeys),
+            "S33.session" | "S33.place" | "S99" | "S124" | "S125" => Recipe::Drill(Drill::UndeclaredKeys),
             "S34.next" | "S34.gap" => Recipe::Drill(Drill::BlockedClients),
             "S63.given_up" | "S63.unchanged" => Recipe::Drill(Drill::AbandonedLoad),
             "S39" => Recipe::Drill(Drill::ReplacedFunction),

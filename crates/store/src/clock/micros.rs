@@ -22,14 +22,13 @@ impl Micros {
     }
 
     /// As if it had also made the reading `other_us`.
-    pub fn including(self, other_us: u64, present_ms: u64) -> Micros {
-        let binding = [self.unix_us, other_us].into_iter().filter(|&it| still_binds(it, present_ms));
-        Micros { unix_us: binding.max().unwrap_or(self.unix_us), ..self }
+    pub fn including(self, other_us: u64) -> Micros {
+        Micros { unix_us: self.unix_us.max(other_us), ..self }
     }
 }
 
 /// Clients also make deadlines of readings, so those follow a time that has been set far back.
-fn still_binds(reading_us: u64, present_ms: u64) -> bool {
+pub(super) fn still_binds(reading_us: u64, present_ms: u64) -> bool {
     reading_us / 1000 <= present_ms + FAR_MS
 }
 

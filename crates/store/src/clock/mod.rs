@@ -137,9 +137,21 @@ impl Clock {
         self.micros.get().unix_us
     }
 
-    /// S123. Counts another worker's result among the earlier ones.
+    /// Counts it among the earlier results.
     pub(crate) fn go_on_from(&self, unix_us: u64) {
-        self.micros.update(|last| last.including(unix_us, self.time().latest_ms));
+        self.micros.update(|last| last.including(unix_us));
+    }
+
+    /// S123. Waits until the time is later than another worker's reading, unless that is far ahead.
+    pub(crate) async fn pass(&self, unix_us: u64) {
+        while let present_ms = self.time().latest_ms
+            && present_ms <= unix_us / 1000
+            && micros::still_binds(unix_us, present_ms)
+        {
+            sleep(Duration::from_millis(unix_us / 1000 + 1 - present_ms)).await;
+        }
+        // The next vote may take the time back a little.
+        self.go_on_from(unix_us.min(self.time().latest_ms * 1000));
     }
 
     fn work_out_time(&self, own_ms: u64) -> Time {

@@ -26,6 +26,7 @@ mod overload;
 mod protocol;
 mod refusals;
 mod scanning;
+mod script_times;
 mod scripts;
 mod support;
 mod threads;
