@@ -150,7 +150,7 @@ A model gave them from the journal, the tests and their history. It ran only wha
 | `DBSIZE` and `check` count inexactly | **Not reached.** |
 | An unfinished export holds part of a transaction | **Not reached.** |
 | At a gateway, later requests pass a retry | **Not reached.** |
-| An ACL file without `default` | **Not reached** ([B407](B407-acl-file-leaves-default-open.md)). |
+| An ACL file without `default` | **Tried and failed:** [the fix](B407-acl-file-leaves-default-open.md) breaks programs that rely on the open default. |
 | A gateway's password reaches all data; Lua is C; a socket's mode | **Not reached.** |
 | A leave has no limit; overload refuses nothing | As N28 and N23. |
 | A full pool refuses scattered removals | **Not reached.** [B247](B247-removals-wedge-a-full-pool.md)'s fix rests on it. |
