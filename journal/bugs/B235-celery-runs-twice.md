@@ -9,3 +9,4 @@
   - Keeping a pattern's subscribers through a death loses their messages silently.
   - Answering `PUBLISH` only once every front has the message is not enough. A front cannot tell a dead owner from one that dropped its feed and then died.
   - A saved count of each partition's messages would prove that nothing was missed. It is a new stored format, and makes each message a write to the pool.
+- **Valkey Cluster is no excuse.** There a pattern's subscriber depends on its own node only, and misses a dead node's messages silently. Tenure promises to tell it.

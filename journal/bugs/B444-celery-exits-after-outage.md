@@ -9,3 +9,6 @@
 - **Cost.** As after a restart of Valkey, a worker with `task_acks_late` may run its current tasks again.
 
 **Left.** Independent testing found that a busy worker still exits, since its write in flight gets `UNKNOWN`.
+`busy_celery_exits` shows it, and is expected to fail.
+
+No fix was built. The errors that Celery outlives are redis-py's connection errors, for which a redis-py with retries sends the write again. That would turn an exit into a write that is applied twice.

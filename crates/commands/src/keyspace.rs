@@ -80,6 +80,10 @@ pub trait Keyspace {
     fn messenger(&self) -> Option<&dyn Messenger> {
         None
     }
+    /// For a channel of any slot. After `None` the execution must stop, and ask again when it goes on.
+    fn count_subscribers(&mut self, message: &crate::Message) -> Option<usize> {
+        Some(self.messenger().map_or(0, |messenger| messenger.count_listeners(message)))
+    }
     /// Another thread has spent this much on the execution.
     fn charge(&mut self, _time: Duration) {}
     /// Asked between the steps of a [`Sequence`](crate::Sequence), which is about to hold this many bytes.

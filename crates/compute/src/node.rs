@@ -115,8 +115,8 @@ impl Neighbour for OwnFront {
         self.get().name()
     }
 
-    async fn tell_owner(&self, partition: PartitionId, listening: Listening) -> bool {
-        tenure_front::tell_owner(&self.get(), partition, listening).await.is_ok()
+    async fn tell_owner(&self, partition: PartitionId, listening: Listening) -> Option<tenure_resp::Value> {
+        tenure_front::tell_owner(&self.get(), partition, listening).await.ok()
     }
 
     fn map_life(&self) -> Duration {

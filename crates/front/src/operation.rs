@@ -1,6 +1,6 @@
 //! An order, from when it is taken on until its answer has been given.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
 use tenure_host::{Instant, Recycled, Signal};
@@ -11,6 +11,7 @@ use crate::channel::numbers::Number;
 use crate::client::{Connection, Ticket};
 use crate::escort::Escort;
 use crate::latency::Timing;
+use crate::state::outbox::Debt;
 
 /// Who waits for the answer.
 pub enum Origin {
@@ -27,6 +28,15 @@ pub struct Awaited {
     pub client: Option<Rc<Connection>>,
     /// Of a `PUBLISH`, which is refused in its connection's order, as other requests are.
     pub place: Option<(Rc<Connection>, Ticket)>,
+    /// S118: of a saved script's message. If that is refused, it is owed: its task is told, and it stays in its lane.
+    pub may_be_owed: bool,
+    pub debt: OnceCell<Debt>,
+}
+
+impl Awaited {
+    pub fn is_owed(&self) -> bool {
+        self.debt.get().is_some()
+    }
 }
 
 pub type Operations = Vec<Box<Operation>>;
@@ -91,6 +101,10 @@ impl Operation {
                 charge,
             },
         )
+    }
+
+    pub(crate) fn is_owed(&self) -> bool {
+        matches!(&self.origin, Origin::Task(awaited) if awaited.is_owed())
     }
 
     #[inline]

@@ -97,6 +97,8 @@ pub enum Listening {
         kind: Kind,
         name: Option<Bytes>,
     },
+    /// Replies as `Count` does for this channel, but includes the patterns that match it. It has no payload.
+    Audience(Message),
     /// Replies with the whole node's hits, misses and expired keys, and then its live bytes, its share of the pool and its keys.
     Totals,
     Bequest(Bequest),
@@ -188,6 +190,9 @@ impl WantedEvents {
     }
 }
 
+/// In place of whether a `Count` has a name.
+const AUDIENCE: u8 = 2;
+
 impl Listening {
     pub(crate) fn put(&self, output: &mut BytesMut) {
         let (form, feed, topics) = match self {
@@ -196,6 +201,11 @@ impl Listening {
             Listening::Close { feed } => (2, feed, &[][..]),
             // An owner that knows no bequests reads no further, and closes a feed that it never had.
             Listening::Bequest(Bequest { feed, topics, .. }) => (2, feed, &topics[..]),
+            // An owner that does not know it reads a `Count`.
+            Listening::Audience(message) => {
+                output.put_slice(&[3, Kind::of(message) as u8, AUDIENCE]);
+                return output.put_slice(&message.channel);
+            }
             Listening::Totals => return output.put_u8(4),
             Listening::Count { kind, name } => {
                 output.put_slice(&[3, *kind as u8, name.is_some().into()]);
@@ -242,6 +252,11 @@ impl Listening {
                 topics: take_topics(input)?,
             }),
             2 => Listening::Close { feed: input.try_get_u64_le()? },
+            3 if input.get(1) == Some(&AUDIENCE) => Listening::Audience(Message {
+                is_sharded: Kind::take(&mut input)? == Kind::Shard,
+                channel: input.split_off(1).freeze(),
+                payload: Bytes::new(),
+            }),
             3 => Listening::Count {
                 kind: Kind::take(&mut input)?,
                 name: (input.try_get_u8()? != 0).then(|| input.freeze()),

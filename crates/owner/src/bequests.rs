@@ -30,8 +30,9 @@ impl<N: Neighbour> Owner<N> {
     }
 
     async fn bequeath(self: Rc<Self>, partition: PartitionId, epoch: u32, bequests: Vec<Bequest>) {
-        let send = |bequest| self.neighbour.tell_owner(partition, Listening::Bequest(bequest));
-        if stream::iter(bequests).map(send).buffered(BEQUESTS_AT_ONCE).all(std::future::ready).await {
+        let send =
+            async |bequest| self.neighbour.tell_owner(partition, Listening::Bequest(bequest)).await.is_some();
+        if stream::iter(bequests).map(&send).buffered(BEQUESTS_AT_ONCE).all(std::future::ready).await {
             send(Bequest { epoch, ..Bequest::default() }).await;
         }
     }

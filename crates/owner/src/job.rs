@@ -136,8 +136,8 @@ impl<N: Neighbour> Owner<N> {
     }
 
     #[inline]
-    fn keyspace<'a, 'b>(&'a self, keys: &'a mut Keys<'b>) -> StoreKeys<'a, 'b> {
-        StoreKeys { keys, max_value_bytes: self.max_value_bytes, boards: &self.boards }
+    fn keyspace<'a, 'b>(self: &'a Rc<Self>, keys: &'a mut Keys<'b>) -> StoreKeys<'a, 'b> {
+        StoreKeys { keys, max_value_bytes: self.max_value_bytes, boards: &self.boards, counter: self.clone() }
     }
 
     #[inline]

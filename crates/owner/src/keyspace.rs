@@ -1,13 +1,15 @@
 //! The store's keys and pages, as commands see them.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use tenure_collections::{Pages, Update};
-use tenure_commands::{Entry, Keyspace, Messenger, may_have_field_deadlines};
+use tenure_commands::{Entry, Keyspace, Message, Messenger, may_have_field_deadlines};
 use tenure_host::hooks;
 use tenure_store::Keys;
 
+use crate::counting::Counter;
 use crate::listening::Boards;
 
 pub fn seed() -> u64 {
@@ -18,6 +20,7 @@ pub struct StoreKeys<'a, 'b> {
     pub keys: &'a mut Keys<'b>,
     pub max_value_bytes: usize,
     pub boards: &'a Boards,
+    pub counter: Rc<dyn Counter>,
 }
 
 impl Keyspace for StoreKeys<'_, '_> {
@@ -91,6 +94,14 @@ impl Keyspace for StoreKeys<'_, '_> {
 
     fn messenger(&self) -> Option<&dyn Messenger> {
         Some(self.boards)
+    }
+
+    fn count_subscribers(&mut self, message: &Message) -> Option<usize> {
+        if hooks::sabotaged("S119") {
+            return Some(0);
+        }
+        let (counter, message) = (self.counter.clone(), message.clone());
+        self.keys.reach_for_count(Box::new(|patience| counter.count(message, patience)))
     }
 
     fn charge(&mut self, time: Duration) {

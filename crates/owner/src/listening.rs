@@ -1,7 +1,7 @@
 //! An owner's [boards](crate::board): when they begin and end, fronts' orders to them, and executions' messages for them.
 
 use std::cell::{Cell, RefCell, RefMut};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -29,14 +29,16 @@ pub struct Boards {
     boards: RefCell<BTreeMap<PartitionId, Rc<Board>>>,
     /// The version of the setting, and when a front last asked for it.
     events_asked: Cell<Option<(u64, Instant)>>,
+    /// S119: the partitions whose subscribers a script could not count in time.
+    pub overdue: RefCell<BTreeSet<PartitionId>>,
     /// Of the execution in progress, if it has any.
     pub messages: RefCell<Option<Box<Messages>>>,
 }
 
 impl Boards {
     pub fn new(layout: Layout) -> Boards {
-        let (hall, boards, events_asked, messages) = Default::default();
-        Boards { hall, layout, boards, events_asked, messages }
+        let (hall, boards, events_asked, overdue, messages) = Default::default();
+        Boards { hall, layout, boards, events_asked, overdue, messages }
     }
 
     pub fn of(&self, partition: PartitionId) -> Option<Rc<Board>> {
@@ -157,7 +159,8 @@ impl<N: Neighbour> Owner<N> {
         let Some(board) = self.boards.of(source.order().partition) else {
             return self.answer(source, Answer::Returned);
         };
-        let (owner, counts) = (self.clone(), matches!(listening_of(&source), Listening::Count { .. }));
+        let (owner, counts) =
+            (self.clone(), matches!(listening_of(&source), Listening::Count { .. } | Listening::Audience(_)));
         let serve = async move |board: Rc<Board>| {
             let answer = owner.serve_listening(&board, &source).await.map_or(Answer::Returned, Answer::Reply);
             owner.answer(source, answer);
@@ -165,6 +168,16 @@ impl<N: Neighbour> Owner<N> {
         board.in_turn(
             async move |board| if counts { board.when_known(serve).await } else { serve(board).await },
         );
+    }
+
+    fn encode_counts(&self, counts: Vec<(Bytes, usize)>) -> Bytes {
+        self.scratch.encode(Protocol::Resp2, |reply| {
+            reply.map(counts.len());
+            for (name, clients) in counts {
+                reply.bulk(name);
+                reply.count(clients);
+            }
+        })
     }
 
     /// `None` if its channel has closed.
@@ -203,14 +216,10 @@ impl<N: Neighbour> Owner<N> {
                 }));
             }
             Listening::Count { kind, ref name } => {
-                let counts = board.census(kind, name.as_ref()).await;
-                return Some(self.scratch.encode(Protocol::Resp2, |reply| {
-                    reply.map(counts.len());
-                    for (name, clients) in counts {
-                        reply.bulk(name);
-                        reply.count(clients);
-                    }
-                }));
+                return Some(self.encode_counts(board.census(kind, name.as_ref()).await));
+            }
+            Listening::Audience(ref message) => {
+                return Some(self.encode_counts(vec![(Bytes::new(), board.count(message).await)]));
             }
         };
         self.observe(source.order().partition, board);

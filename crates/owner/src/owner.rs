@@ -8,6 +8,7 @@ use tenure_host::{TimeSlice, spawn};
 use tenure_orders::gauge::Gauge;
 use tenure_orders::news::{Listening, News};
 use tenure_orders::{Answer, Answered, Item, Layout, Order, Ordered, PartitionId, Roll, Scratch};
+use tenure_resp::Value;
 use tenure_store::{Length, Store};
 
 use crate::caller::ShutOut;
@@ -37,8 +38,9 @@ pub trait Neighbour: 'static {
     fn room_for_news(&self) -> impl Future<Output = ()>;
     /// What other owners know it by.
     fn name(&self) -> u128;
-    /// Whether that reached whoever serves the partition now.
-    fn tell_owner(&self, partition: PartitionId, listening: Listening) -> impl Future<Output = bool>;
+    /// The reply of whoever serves the partition now.
+    fn tell_owner(&self, partition: PartitionId, listening: Listening)
+    -> impl Future<Output = Option<Value>>;
     /// See [`tenure_orders::Listing::MapLife`].
     fn map_life(&self) -> Duration;
     /// A caller's routes, which are of this plan, count the node dead.

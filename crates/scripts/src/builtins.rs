@@ -32,6 +32,7 @@ pub(crate) fn create(lua: &Lua) -> Result<Table> {
         command: command,
         caught: caught,
         as_builtin: |lua, function| wrap(lua, function, call_wrapped),
+        as_command: |lua, function| wrap(lua, function, call_command),
         as_insert: |lua, function| wrap(lua, function, append_or_call_wrapped),
         as_viewer: as_viewer,
         as_variadic: |lua, function| wrap(lua, function, metered::call_on_many),
@@ -184,6 +185,14 @@ fn wrap(lua: &Lua, function: Function, wrapper: ffi::lua_CFunction) -> Result<Fu
 unsafe extern "C-unwind" fn call_wrapped(state: *mut ffi::lua_State) -> c_int {
     // SAFETY: `wrap` gave it that upvalue.
     unsafe { call_upvalue(state, 1) }
+}
+
+unsafe extern "C-unwind" fn call_command(state: *mut ffi::lua_State) -> c_int {
+    // SAFETY: Lua has called this, as it would `call_wrapped`.
+    unsafe {
+        with_context(|context| context.drops_reply.set(crate::interning::drops_results(state)));
+        call_wrapped(state)
+    }
 }
 
 unsafe fn call_upvalue(state: *mut ffi::lua_State, number: c_int) -> c_int {

@@ -25,6 +25,22 @@ struct State {
     _kind_colour_and_status: [u8; 3],
     _top_and_base: [*mut c_void; 2],
     shared: *mut Shared,
+    call: *mut Call,
+}
+
+#[repr(C)]
+struct Call {
+    _stack_and_code: [*mut c_void; 4],
+    wanted_results: c_int,
+}
+
+/// Whether the running function was called as a statement. Lua has no way to ask.
+///
+/// # Safety
+/// Lua has called the caller with this state.
+pub(crate) unsafe fn drops_results(state: *mut ffi::lua_State) -> bool {
+    // SAFETY: a running function has a call.
+    unsafe { (*(*state.cast::<State>()).call).wanted_results == 0 }
 }
 
 #[repr(C)]

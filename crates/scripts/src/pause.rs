@@ -37,7 +37,11 @@ pub(crate) struct Pause {
 
 pub(crate) enum Need {
     Time,
-    Command(Request, Protocol),
+    Command {
+        request: Request,
+        protocol: Protocol,
+        drops_reply: bool,
+    },
     /// It cannot go on.
     Memory,
 }
@@ -49,6 +53,8 @@ pub(crate) type Resume = Option<BytesMut>;
 pub(crate) struct Context {
     /// Of the replies that the script sees.
     pub protocol: Cell<Protocol>,
+    /// The script has no use for the reply to the command that it is calling.
+    pub drops_reply: Cell<bool>,
     pub random_state: Cell<u64>,
     /// Where the error that ended the script was raised.
     pub failed_line: Cell<Option<usize>>,
@@ -81,6 +87,7 @@ pub(crate) fn enter<T>(
     heap.take_refusal();
     let context = Context {
         protocol: Protocol::Resp2.into(),
+        drops_reply: false.into(),
         random_state: seed.into(),
         failed_line: None.into(),
         yielder,
@@ -146,7 +153,8 @@ pub(crate) fn copying(added_bytes: usize, buffer_bytes: usize) -> Result<()> {
 impl Context {
     pub fn call(&self, request: Request) -> Result<BytesMut> {
         self.is_in_long_step.set(false);
-        self.pause(request.frame().len(), Need::Command(request, self.protocol.get()))
+        let (protocol, drops_reply) = (self.protocol.get(), self.drops_reply.get());
+        self.pause(request.frame().len(), Need::Command { request, protocol, drops_reply })
     }
 
     pub fn run_out_of_memory(&self) {

@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry::{Occupied, Vacant};
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -31,6 +32,11 @@ pub struct Run {
     checking: Option<(Check, Call, Protocol)>,
     /// The command that it waits for.
     command: Option<(Call, Protocol)>,
+    /// The same, if that publishes.
+    message: Option<Message>,
+    drops_reply: bool,
+    /// S119: of each channel's subscribers, by whether it is sharded.
+    counts: BTreeMap<(bool, Bytes), usize>,
     /// That command's reply so far, or at the end the script's.
     output: BytesMut,
     has_returned: bool,
@@ -87,6 +93,7 @@ impl Run {
                     return Err(Stopped);
                 }
             }
+            self.publish(keys)?;
             self.number_keys(&eval.call, keys, first)?;
             if let Some((call, protocol)) = &self.command {
                 let keys = &mut ScriptKeys { keys, numbers: &self.command_keys, held_bytes };
@@ -104,7 +111,10 @@ impl Run {
                     self.held_bytes = held_bytes;
                     match need {
                         Need::Time => {}
-                        Need::Command(request, protocol) => self.take_on(eval, keys, request, protocol),
+                        Need::Command { request, protocol, drops_reply } => {
+                            self.drops_reply = drops_reply;
+                            self.take_on(eval, keys, request, protocol)
+                        }
                         Need::Memory => {
                             self.is_out_of_memory = true;
                             return Err(Stopped);
@@ -182,11 +192,14 @@ impl Run {
                 Err(format!("ERR Unknown command called from script: {name}"))
             }
             Err(rejection) => Err(rejection.to_string()),
+            Ok(call) if call.server_command() == Some(ServerCommand::Publish) => {
+                self.message = Some(Message::of(call.request()));
+                return;
+            }
             Ok(call) if call.server_command().is_some() => {
                 return answer_keyless(
                     &call,
                     eval.database(),
-                    keys,
                     || *self.time_us.get_or_init(|| keys.next_us()),
                     &mut Reply::new(&mut self.output, protocol),
                 );
@@ -201,6 +214,21 @@ impl Run {
             Ok(call) => self.command = Some((call, protocol)),
             Err(error) => Reply::new(&mut self.output, protocol).error(error),
         }
+    }
+
+    /// S119: only a script that uses the count of subscribers waits for it, since another node may have to be asked.
+    fn publish(&mut self, keys: &mut impl Keyspace) -> Result<(), Stopped> {
+        let Some(message) = &self.message else { return Ok(()) };
+        let count = match self.counts.entry((message.is_sharded, message.channel.clone())) {
+            _ if self.drops_reply => 0,
+            Occupied(known) => *known.get(),
+            Vacant(unknown) => *unknown.insert(keys.count_subscribers(message).ok_or(Stopped)?),
+        };
+        if let (Some(message), Some(messenger)) = (self.message.take(), keys.messenger()) {
+            messenger.pass_back(message);
+        }
+        Reply::new(&mut self.output, Protocol::Resp2).count(count);
+        Ok(())
     }
 
     /// Finds the command's keys, from where it last stopped. If one is out of reach, answers the command.
@@ -240,18 +268,9 @@ impl Run {
     }
 }
 
-fn answer_keyless(
-    call: &Call,
-    database: Database,
-    keys: &impl Keyspace,
-    now_us: impl FnOnce() -> u64,
-    reply: &mut Reply<'_>,
-) {
+fn answer_keyless(call: &Call, database: Database, now_us: impl FnOnce() -> u64, reply: &mut Reply<'_>) {
     if let Some(command) = call.server_command().filter(|command| command.is_stateless()) {
         tenure_commands::answer_stateless(command, call.request(), database, now_us, reply);
-    } else if call.server_command() == Some(ServerCommand::Publish) {
-        keys.messenger().inspect(|messenger| messenger.pass_back(Message::of(call.request())));
-        reply.count(0);
     } else {
         reply.error("ERR This Valkey command is not allowed from script");
     }

@@ -214,13 +214,13 @@ local server = {
   REDIS_VERSION = "7.2.4", REDIS_VERSION_NUM = 0x070204, SERVER_NAME = "tenure",
 }
 
-server.call = as_builtin(function(...)
+server.call = builtins.as_command(function(...)
   local reply, is_error = command({ ... }, select("#", ...))
   if is_error then error(reply) end
   return reply
 end)
 
-function server.pcall(...) return (command({ ... }, select("#", ...))) end
+server.pcall = builtins.as_command(function(...) return (command({ ... }, select("#", ...))) end)
 
 function server.status_reply(text, ...)
   if type(text) ~= "string" or select("#", ...) > 0 then return { err = "ERR wrong number or type of arguments" } end

@@ -75,6 +75,8 @@ const SABOTAGES: &[&str] = &[
     "S35.backlog",
     "S93",
     "S35.gap",
+    "S118",
+    "S119",
     "S39",
     "S63.given_up",
     "S46",

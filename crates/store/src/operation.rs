@@ -134,6 +134,8 @@ pub enum Refusal {
     TooSlow,
     #[error("ERR the request uses more than the limit of {MOST_REACHED} keys; nothing was changed")]
     TooWide,
+    #[error("ERR the subscribers of the script's channels could not be counted in time; nothing was changed")]
+    Uncounted,
     #[error("ERR the value names pages that are not its own; nothing was changed")]
     ForeignPages,
     #[error("TRYAGAIN {0}")]

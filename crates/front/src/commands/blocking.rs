@@ -134,6 +134,9 @@ async fn keep_trying(
         }
         loop {
             timeout(time_left().min(LOOK), waiter.woken.until(|| waiter.is_woken.get())).await;
+            if waiter.is_woken.get() {
+                timeout(time_left().min(LOOK), front.waiters.await_earlier_tries(waiter)).await;
+            }
             let denial = checking::await_refusal(front, connection, &call)
                 .await
                 .filter(|_| !hooks::sabotaged("S47.blocked"));

@@ -5,9 +5,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use tenure_commands::Message;
 use tenure_host::now;
+use tenure_resp::key_slot;
 
-use crate::client::{Connection, Quirk};
+use crate::client::{Connection, Port, Quirk};
+use crate::routing;
 use crate::state::Front;
 use tenure_orders::Work;
 
@@ -69,6 +73,26 @@ pub fn keeps(front: &Front, connection: &Connection, slot: u16, work: &Work) -> 
         None => {
             burst.redirected.set(Some((slot, now())));
             false
+        }
+    }
+}
+
+/// S120: a library that sends a whole pipeline again for one redirect must not find part of it done. Its pipelines have one
+/// slot, so a sharded message is redirected if its slot has been, and otherwise keeps the slot here, as a write does.
+pub fn redirect_of_message(front: &Front, connection: &Connection, message: &Message) -> Option<Bytes> {
+    if !message.is_sharded
+        || connection.port != Port::Cluster
+        || !connection.has(Quirk::ResendsAroundRefusals)
+    {
+        return None;
+    }
+    let (slot, burst) = (key_slot(&message.channel), &connection.burst);
+    let was_refused = connection.refusals.borrow().inherited_by(slot, connection.last_ticket()).is_some();
+    match routing::redirect(front, slot, connection.address) {
+        Some(address) if was_refused && !burst.keeps(slot) => Some(routing::moved(front, slot, &address)),
+        _ => {
+            burst.note_admitted(slot, true);
+            None
         }
     }
 }

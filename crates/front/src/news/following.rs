@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tenure_commands::Message;
 use tenure_host::{sleep, timeout};
 use tenure_orders::news::{Kind, Topic};
 use tenure_resp::key_slot;
@@ -27,6 +28,14 @@ fn follows_channels(connection: &Connection) -> bool {
 pub fn redirect_for(front: &Front, connection: &Connection, topic: &Topic) -> Option<Bytes> {
     let slot = (topic.kind == Kind::Shard && follows_channels(connection)).then(|| key_slot(&topic.name))?;
     Some(routing::moved(front, slot, &routing::redirect(front, slot, connection.address)?))
+}
+
+/// For a message that another node has posted. That node may have given it to the same client, however new the move is.
+/// Only the map of a relayed slot names others than its owner.
+pub(super) fn is_left_behind(front: &Front, connection: &Connection, message: &Message) -> bool {
+    message.is_sharded
+        && follows_channels(connection)
+        && front.placement.routes().relays(key_slot(&message.channel)).is_empty()
 }
 
 /// Never returns.

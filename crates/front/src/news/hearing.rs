@@ -13,6 +13,7 @@ use tenure_orders::NodeId;
 use tenure_orders::news::{Item, Kind, News, Topic};
 use tenure_resp::key_slot;
 
+use super::following::is_left_behind;
 use crate::client::Connection;
 use crate::replies;
 use crate::state::Front;
@@ -42,7 +43,7 @@ pub fn hear(front: &Front, from: Option<NodeId>, News { partition, feed: id, ite
         }
         (Item::Message(message), _) => {
             front.subscriptions.undelivered_bytes.update(|bytes| bytes + chore_bytes(&message));
-            feed.chores.add(deliver(feed.front(), message, front.subscriptions.moment()));
+            feed.chores.add(deliver(feed.front(), message, from, front.subscriptions.moment()));
         }
         (Item::Changed(key), _) => front.waiters.note_change(&key),
         (Item::Ended { is_whole: true }, State::Open { epoch, .. }) => end(&feed, State::HandedOver(epoch)),
@@ -133,7 +134,7 @@ fn chore_bytes(message: &Message) -> usize {
     512 + message.bytes()
 }
 
-async fn deliver(front: Rc<Front>, message: Message, heard_at: u64) {
+async fn deliver(front: Rc<Front>, message: Message, from: Option<NodeId>, heard_at: u64) {
     let (all, Message { channel, payload, is_sharded }) = (&front.subscriptions, &message);
     let by_name =
         all.by_topic.borrow().get(&Topic { kind: Kind::of(&message), name: channel.clone() }).cloned();
@@ -160,6 +161,8 @@ async fn deliver(front: Rc<Front>, message: Message, heard_at: u64) {
             };
             if *made_at > heard_at || connection.is_ending() || subject.is_some_and(is_hidden) {
                 return;
+            } else if from.is_some() && is_left_behind(&front, connection, &message) {
+                return front.clients.end(connection);
             } else if connection.output.borrow().reply_bytes() > MOST_UNREAD_BYTES {
                 tracing::warn!(client = %connection.address, "closing a connection: it does not read its messages");
                 front.counters.shed_connections.add();

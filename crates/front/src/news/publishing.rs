@@ -5,18 +5,22 @@
 //! One from a transaction or a script leaves when that has been saved.
 //! A connection's messages leave in the order of its requests, however they were made.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tenure_commands::Message;
-use tenure_host::spawn;
-use tenure_orders::{OPERATION_BYTES, Order, Work};
+use tenure_host::{hooks, spawn};
+use tenure_orders::{OPERATION_BYTES, Order, PartitionId, Work};
 use tenure_resp::{Protocol, key_slot};
 use tenure_users::Denial;
 
 use super::hearing::await_delivery;
 use crate::client::{BEHIND_A_REFUSAL, Connection, Ticket};
+use crate::commands::redirect_of_message;
+use crate::fate::Fate;
 use crate::operation::Awaited;
 use crate::replies;
 use crate::routing::ask_with;
@@ -33,6 +37,9 @@ const UNPUBLISHED: Bytes = Bytes::from_static(
 pub fn publish(front: &Rc<Front>, connection: &Rc<Connection>, message: Message) {
     let (ticket, timing) = (connection.reserve(message.bytes(), false), connection.latest.get());
     connection.burst.note_write(ticket);
+    if let Some(redirect) = redirect_of_message(front, connection, &message) {
+        return replies::answer(front, connection, ticket, redirect);
+    }
     let charge = front.clients.flight.requests.take(2 * message.bytes() + OPERATION_BYTES);
     let (front, connection) = (front.clone(), connection.clone());
     spawn(async move {
@@ -104,6 +111,7 @@ async fn finish(front: Rc<Front>, Committed { connection, ticket, reply, mut mes
     let bytes = reply.len() + messages.iter().map(|it| it.message.bytes()).sum::<usize>();
     let _charge = front.clients.flight.requests.take(bytes);
     await_turn(&connection, ticket).await;
+    let owing = RefCell::default();
     // A closed connection takes no turns. Its client gets no answer, so what would be out of order is left unsent.
     let in_order = messages.iter().take_while(|_| connection.publishing.sent_below.get() <= ticket);
     let sendings = stream::iter(in_order.zip(1..)).map(async |(outgoing, count)| {
@@ -111,25 +119,48 @@ async fn finish(front: Rc<Front>, Committed { connection, ticket, reply, mut mes
             pass_turn(&connection, ticket);
         }
         let order = order_for(&front, &connection, &outgoing.message);
-        let is_slot_barred = connection.refusals.borrow().inherited_by(order.slot, ticket).is_some();
-        // A script's error would replace its reply, which cannot be had again. So only its channel's order is worth that.
-        if connection.refusals.borrow().bars_message(ticket) && (outgoing.is_queued || is_slot_barred) {
-            connection.retire();
-            return (outgoing.is_queued, UNPUBLISHED);
-        }
-        // An earlier message may yet be refused, and this one with it. What has barred the slot by now was no message.
-        let place = (!is_slot_barred).then(|| (connection.clone(), ticket));
-        let answer = ask_with(&front, order, Awaited { place, ..Awaited::default() }).await;
+        let answer = match outgoing.is_queued {
+            true => send_queued(&front, &connection, ticket, order).await,
+            false => send_for_script(&front, order, &owing).await,
+        };
         await_delivery(&front, &outgoing.message.channel).await;
-        (outgoing.is_queued, if answer.starts_with(b"-") { UNPUBLISHED } else { answer })
+        front.subscriptions.time_slice.pace().await;
+        (outgoing.is_queued, answer)
     });
     let answers: Vec<_> = sendings.buffered(MESSAGES_AT_ONCE).collect().await;
     let (queued, of_scripts): (Vec<_>, Vec<_>) = answers.into_iter().partition(|&(is_queued, _)| is_queued);
-    let reply = match of_scripts.iter().find(|(_, answer)| answer.starts_with(b"-")) {
+    let is_unsent = |answer: &Bytes| answer.starts_with(b"-") && Fate::of(answer) < Fate::Unknown;
+    let reply = match of_scripts.iter().find(|(_, answer)| is_unsent(answer)) {
         Some(_) => front.encode_error(
             "ERR the script ran and was saved, but one of its messages may not have been published",
         ),
         None => front.outbox.fill_in(&reply, queued.iter().map(|(_, answer)| answer)),
     };
     replies::answer(&front, &connection, ticket, reply);
+}
+
+async fn send_queued(front: &Rc<Front>, connection: &Rc<Connection>, ticket: Ticket, order: Order) -> Bytes {
+    if connection.refusals.borrow().bars_message(ticket) {
+        connection.retire();
+        return UNPUBLISHED;
+    }
+    // An earlier message may yet be refused, and this one with it. What has barred the slot by now was no message.
+    let is_slot_barred = connection.refusals.borrow().inherited_by(order.slot, ticket).is_some();
+    let place = (!is_slot_barred).then(|| (connection.clone(), ticket));
+    let answer = ask_with(front, order, Awaited { place, ..Awaited::default() }).await;
+    if answer.starts_with(b"-") { UNPUBLISHED } else { answer }
+}
+
+/// S118. The script waits for no further message of the partitions that it is `owing` one.
+async fn send_for_script(front: &Rc<Front>, order: Order, owing: &RefCell<BTreeSet<PartitionId>>) -> Bytes {
+    let (partition, awaited) =
+        (order.partition, Awaited { may_be_owed: !hooks::sabotaged("S118"), ..Awaited::default() });
+    if owing.borrow().contains(&partition) && !front.outbox.owe(&awaited, &order) {
+        return UNPUBLISHED;
+    }
+    let answer = ask_with(front, order, awaited).await;
+    if answer.is_empty() || Fate::of(&answer) == Fate::Refused {
+        owing.borrow_mut().insert(partition);
+    }
+    answer
 }

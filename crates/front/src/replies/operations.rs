@@ -84,7 +84,8 @@ fn settle_without_reply(front: &Front, mut operation: Box<Operation>, answer: An
         Answer::Refused(_) if front.config.is_gateway() && has_another_try(&operation) => None,
         answer => Some(answer),
     };
-    if let Some(answer) = last_answer {
+    let is_kept = |answer: &Answer| matches!(answer, Answer::Refused(_)) && front.outbox.keeps(&operation);
+    if let Some(answer) = last_answer.filter(|answer| !is_kept(answer)) {
         front.lanes.stall(partition, None);
         return conclude(front, operation, answer);
     }

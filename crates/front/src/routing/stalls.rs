@@ -76,7 +76,9 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
             _ => {
                 operation.is_in_doubt = false;
                 operation.drop_void_cover();
-                reason_to_give_up(front, &operation, now, is_timed)
+                reason_to_give_up(front, &operation, now, is_timed && !operation.is_owed())
+                    .filter(|_| !front.outbox.keeps(&operation))
+                    .or_else(|| (operation.is_owed() && is_too_old(&operation)).then_some(TRY_AGAIN))
                     .map(|refusal| not_sent(&operation, refusal))
             }
         };
@@ -178,9 +180,7 @@ fn reason_to_give_up(front: &Front, operation: &Operation, now: Instant, is_time
     let timed_out_at = front.lanes.with(partition, |lane| lane.timed_out_at);
     let held = operation.held_since.map_or(Duration::ZERO, |since| now - since);
     let patience = match &operation.origin {
-        _ if operation.order.is_repeat() && operation.timing.began().elapsed() >= OLDEST_REPEAT => {
-            Duration::ZERO
-        }
+        _ if is_too_old(operation) => Duration::ZERO,
         _ if operation.order.is_repeat() => REPEATING,
         // A request for a watched slot cannot be tried again, so it gets the full wait.
         Origin::Client(connection, ticket)
@@ -208,6 +208,10 @@ fn reason_to_give_up(front: &Front, operation: &Operation, now: Instant, is_time
         return Some(front.backend.obstacle(partition).map_or(TRY_AGAIN, explain));
     }
     inherited_refusal(operation)
+}
+
+fn is_too_old(operation: &Operation) -> bool {
+    operation.order.is_repeat() && operation.timing.began().elapsed() >= OLDEST_REPEAT
 }
 
 /// S16: a read is neither sent again nor refused if it might then see a later write of its connection.

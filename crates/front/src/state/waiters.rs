@@ -5,7 +5,7 @@
 //! woken wakes the next. So the last try on a key began after its last change, and found nothing.
 //!
 //! S95: nobody is woken while an earlier waiter of its queue is trying, since a push between their tries would serve the
-//! later one.
+//! later one. For the same reason, one that is woken for one key lets earlier waiters finish their tries on its others.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -71,6 +71,7 @@ pub struct Waiters {
     keys: RefCell<BTreeMap<Bytes, Awaited>>,
     serial: Cell<u64>,
     pub count: Cell<usize>,
+    try_ended: Signal,
     /// Where each blocked connection's reply is to go. A message takes that place, and reserves another.
     pub places: RefCell<BTreeMap<u64, Ticket>>,
 }
@@ -108,7 +109,17 @@ impl Waiters {
         }
     }
 
+    /// S95.
+    pub async fn await_earlier_tries(&self, waiter: &Waiter) {
+        let is_behind = |key| {
+            let trying = &self.keys.borrow()[key].queues[&waiter.want].trying;
+            !trying.contains(&waiter.serial) && trying.first().is_some_and(|&first| first < waiter.serial)
+        };
+        self.try_ended.until(|| !waiter.keys.iter().any(is_behind)).await;
+    }
+
     pub fn note_nothing_found(&self, waiter: &Waiter) {
+        self.try_ended.notify();
         waiter.refusal.take();
         if waiter.is_woken.get() {
             return;
@@ -144,6 +155,7 @@ impl Waiters {
             }
         }
         self.count.update(|count| count - 1);
+        self.try_ended.notify();
     }
 
     pub fn note_change(&self, key: &[u8]) {

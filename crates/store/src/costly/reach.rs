@@ -5,12 +5,15 @@
 //! the key is from then on like those that it named.
 //!
 //! S99: a script that clears a backlog deletes several names for each job, and most are absent. Those get no line.
+//!
+//! S119: it may ask in the same way for a count that another node has. It holds its keys meanwhile.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
+use futures_util::future::LocalBoxFuture;
 use rustc_hash::FxHashMap;
-use tenure_host::hooks;
+use tenure_host::{hooks, now};
 use tenure_partition::{Key, KeyHash, Value};
 
 use crate::attempt::Held;
@@ -29,6 +32,11 @@ const FEW_KEYS: usize = 1024;
 const PASSED_BYTES: usize = 32;
 /// S100: several times what a script takes to find and delete a job, even on a helper thread of a busy machine.
 const TIME_FOR_A_DELETION: Duration = Duration::from_millis(1);
+/// For all of an attempt's counts. It is long enough for a takeover, and leaves time to be saved within the promised 5 s.
+const TIME_FOR_COUNTS: Duration = Duration::from_millis(2500);
+
+/// It is told how long it may take.
+type Inquiry = Box<dyn FnOnce(Duration) -> LocalBoxFuture<'static, Option<usize>>>;
 
 /// What one attempt knows of keys by name.
 #[derive(Default)]
@@ -43,6 +51,9 @@ pub(crate) struct Reach {
     absent: Cell<Option<Key>>,
     /// The stored keys that the last slice deleted.
     pub deleted: RefCell<Vec<usize>>,
+    inquiry: Cell<Option<Inquiry>>,
+    count: Cell<Option<usize>>,
+    time_counting: Duration,
 }
 
 impl Keys<'_> {
@@ -59,6 +70,13 @@ impl Keys<'_> {
         }
         self.reach?.ask_for(name, true).map(Some)
     }
+
+    /// The same for a count. If `inquiry` finds none, the operation is refused.
+    pub fn reach_for_count(&self, inquiry: Inquiry) -> Option<usize> {
+        let count = self.reach?.count.take();
+        self.reach?.inquiry.set(count.is_none().then_some(inquiry));
+        count
+    }
 }
 
 impl Reach {
@@ -71,8 +89,11 @@ impl Reach {
 }
 
 impl<O: Operation> Run<O> {
-    /// Finds the key that the last slice asked for, if any. The job has `other_bytes` besides what is held.
+    /// Finds the key or count that the last slice asked for, if any. The job has `other_bytes` besides what is held.
     pub async fn reach(&self, held: &mut Held<'_>, other_bytes: usize) -> Result<(), Stop> {
+        if let Some(inquiry) = held.reach.inquiry.take() {
+            return self.count(inquiry, &mut held.reach).await.ok_or(Stop::Refused(Refusal::Uncounted));
+        }
         let Some((key, only_to_delete)) = held.reach.wanted.take() else { return Ok(()) };
         let (numbers, site) = (&mut held.reach.numbers, &self.ownership.shared.site);
         let number = self.with_job(|job| job.hashes.len());
@@ -107,6 +128,13 @@ impl<O: Operation> Run<O> {
         held.bytes += value.as_ref().map_or(0, |value| value.bytes.len());
         held.reach.values.push(value);
         self.afford(held.bytes + other_bytes)
+    }
+
+    async fn count(&self, inquiry: Inquiry, reach: &mut Reach) -> Option<()> {
+        let (began, time_left) = (now(), TIME_FOR_COUNTS.checked_sub(reach.time_counting)?);
+        reach.count.set(Some(self.await_replies(inquiry(time_left)).await?));
+        reach.time_counting += began.elapsed();
+        Some(())
     }
 
     /// S99: an earlier job that could write the key would have a line or a pending write, and later ones wait for this.

@@ -1,4 +1,4 @@
-//! Drills of S34 to S36, S39, S46, S63 and S93. Clients wait and listen at one node, while the pool's only partition goes from owner to owner.
+//! Drills of S34 to S36, S39, S46, S63, S93, S118 and S119. Clients wait and listen at one node, while a partition goes from owner to owner.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -184,6 +184,53 @@ pub async fn listen_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> 
         Ok(())
     };
     try_join3(listen, publish, faults).await.map(drop)
+}
+
+/// S118 and S119: each of two partitions has scripts that publish in the other. Their gateway is cut from one node, and
+/// later that node leaves while the scripts count their subscribers.
+pub async fn publish_from_scripts(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let (stage, world) = (Stage::start(cluster).await, &cluster.world);
+    let (gateway, address) = stage.start_gateway().await;
+    sleep(Duration::from_secs(3)).await;
+    let (counts, is_over) = (Cell::new(false), Cell::new(false));
+    let converse = async |key, channel| {
+        let (mut subscriber, mut publisher, mut saved) = (stage.client(), stage.client(), Vec::new());
+        stage.say(&mut subscriber, &format!("SUBSCRIBE {channel}")).await;
+        while !is_over.get() {
+            let publish = format!("redis.call('publish','{channel}',n)");
+            let publish = if counts.get() { format!("assert({publish}==1)") } else { publish };
+            let script = format!("EVAL local\tn=redis.call('incr',KEYS[1]){publish}return(n) 1 {key}");
+            match say_at(&address, &mut publisher, &script).await {
+                Some(Value::Integer(number)) => saved.push(number as u64),
+                Some(Value::Error(error)) if !error.starts_with(b"ERR") => {}
+                reply => return Err(format!("a script got {reply:?}")),
+            }
+            sleep(world.dice.millis(0..=40)).await;
+        }
+        sleep(Duration::from_secs(1)).await;
+        let mut heard = 0;
+        for number in saved {
+            while heard < number {
+                let next = stage.say(&mut subscriber, "PING").await.as_ref().and_then(number_in);
+                heard = next
+                    .filter(|&next| heard < next && next <= number)
+                    .ok_or(format!("a subscriber got {next:?} for {number}"))?;
+            }
+        }
+        Ok(())
+    };
+    let faults = async {
+        sleep(world.dice.millis(100..=200)).await;
+        let span = world.dice.millis(1000..=9000);
+        world.network.cut(world, gateway.machine, stage.owner.process.machine, span);
+        sleep(span + Duration::from_secs(8)).await;
+        counts.set(true);
+        sleep(world.dice.millis(100..=200)).await;
+        stage.disturb(true).await;
+        is_over.set(true);
+        Ok(())
+    };
+    try_join3(converse("a", "b"), converse("b", "a"), faults).await.map(drop)
 }
 
 /// A library is replaced while a front's clock stands still. The front may have a read of the old one in flight.

@@ -193,6 +193,8 @@ pub enum Drill {
     BlockedClients,
     /// A drill: a client has subscribed while its channel's owner leaves or fails
     Subscribers,
+    /// A drill: scripts publish while their channel's owner is out of reach, and while it leaves
+    ScriptMessages,
     /// A drill: a function is replaced while a node's clock stands still
     ReplacedFunction,
     /// A drill: a client gives up on loading a library, and then removes all
@@ -264,7 +266,7 @@ impl Drill {
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
             NewerSeats | StarvedGateway | UncarriedReads | SlowCallers => None,
             UndeclaredKeys | BlockedClients | Subscribers | ReplacedFunction | NewEvents => None,
-            Expiries | AbandonedLoad => None,
+            Expiries | ScriptMessages | AbandonedLoad => None,
             ScatteredShrinking | ExpiredField | Feed | LostRight | CarelessClients => None,
             Relays | UnreadFields | RepeatedReading => None,
             EarlierHeir => Some(2),
@@ -305,7 +307,7 @@ impl Drill {
         };
         let (segments, partitions) = match self {
             Drill::DeafHeir | Drill::ReturningMembers => (SEGMENTS, 4),
-            Drill::RestartBesideTheEmpty => (SEGMENTS, 2),
+            Drill::RestartBesideTheEmpty | Drill::ScriptMessages => (SEGMENTS, 2),
             Drill::GatewaysSearch => (4 * SEGMENTS, 16),
             Drill::CutFrees => (stranding::SEGMENTS, 1),
             Drill::SweptCheckpoint | Drill::MissedByOne | Drill::StoppedInADrain => (SEGMENTS, 2),
@@ -436,6 +438,7 @@ impl Drill {
             Drill::LostAnswers => forwarding::count_through_lost_answers(cluster).await,
             Drill::UndeclaredKeys => reaching::transfer_between_undeclared_keys(cluster).await,
             Drill::BlockedClients => listening::pop_through_faults(cluster).await,
+            Drill::ScriptMessages => listening::publish_from_scripts(cluster).await,
             Drill::Subscribers => listening::listen_through_faults(cluster).await,
             Drill::AbandonedLoad => listening::abandon_a_load(cluster).await,
             Drill::ReplacedFunction => listening::call_after_a_pause(cluster).await,

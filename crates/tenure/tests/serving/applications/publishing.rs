@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tenure_fleet::{Gateway, NodeId, Port};
 use tenure_resp::Value;
 
-use super::{owner_of, ways_in, with_gateway, words};
+use super::{always_overruns, owner_of, ways_in, with_gateway, words};
 use crate::support::{Cluster, SetOnDrop, Wire, bulk, error_code, eventually, moved_to, ok, status};
 
 #[test]
@@ -94,6 +94,112 @@ fn a_library_that_follows_its_sharded_channels_is_kept_by_no_former_owner() {
     eventually("it is disconnected", || follower.pipeline(&["PING"]).is_err());
     eventually("it is redirected", || subscribe(ioredis).0 == Some(cluster.address(1)));
     assert_eq!(other.call("PING still"), words("pong still"));
+}
+
+#[test]
+fn such_a_library_gets_no_message_from_both_owners_just_after_a_move() {
+    let mut cluster = Cluster::start(1, 1);
+    let subscribe = |address, channel| {
+        let mut wire = Wire::connect(address);
+        wire.pipeline(&["CLIENT SETNAME ioredis-cluster(ssubscriber)", &format!("SSUBSCRIBE {channel}")])
+            .unwrap();
+        wire
+    };
+    let (giver, mut publisher) = (cluster.address(0), cluster.connect(0));
+    let mut at_giver = Vec::from_iter((0..16).map(|channel| subscribe(giver, channel)));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut moved = None;
+            eventually("a channel moves", || {
+                let receiver_of = |channel: usize| {
+                    Some((channel, publisher.named_for(&channel.to_string()).filter(|&it| it != giver)?))
+                };
+                moved = (0..at_giver.len()).find_map(receiver_of);
+                moved.is_some()
+            });
+            let (channel, receiver) = moved.unwrap();
+            let mut at_receiver = subscribe(receiver, channel);
+            assert!(publisher.call(&format!("SPUBLISH {channel} once")).as_integer() >= Some(1));
+            assert_eq!(at_receiver.receive().unwrap(), words(&format!("smessage {channel} once")));
+            assert_eq!(at_giver[channel].receive().ok(), None);
+        });
+        cluster.fleet.add_compute().unwrap();
+    });
+}
+
+/// S120.
+#[test]
+fn a_pipeline_with_a_sharded_message_is_redirected_whole_or_not_at_all() {
+    let mut cluster = Cluster::start(2, 1);
+    cluster.wait_until_all_have_slots();
+    let mut key = None;
+    eventually("a key is redirected", || {
+        key = (0..64).find(|key| moved_to(&cluster.connect(0).call(&format!("GET {key}"))).is_some());
+        key.is_some()
+    });
+    let [write, message] = ["SET", "SPUBLISH"].map(|name| format!("{name} {} 1", key.unwrap()));
+    for (pipeline, are_redirected) in [([&write, &message], true), ([&message, &write], false)] {
+        let mut wire = cluster.connect(0);
+        wire.call("CLIENT SETINFO LIB-NAME redis-rs");
+        let replies = wire.pipeline(&pipeline).unwrap();
+        assert!(replies.iter().all(|it| error_code(it) == are_redirected.then_some("MOVED")), "{replies:?}");
+    }
+}
+
+/// S119.
+#[test]
+fn a_script_is_told_how_many_subscriptions_its_message_is_for() {
+    let (mut cluster, gateway) = with_gateway(2);
+    cluster.wait_until_all_have_slots();
+    let [mut subscriber, mut wire] = [gateway.address(); 2].map(Wire::connect);
+    subscriber.call("PSUBSCRIBE news*");
+    for command in ["SUBSCRIBE", "SSUBSCRIBE"] {
+        subscriber.pipeline(&Vec::from_iter((0..8).map(|it| format!("{command} news{it}")))).unwrap();
+    }
+    let script = "redis.call('publish',ARGV[1],1)\
+        local\tsharded=redis.pcall('spublish',ARGV[1],2)\
+        return{redis.call('incr',KEYS[1]),sharded,redis.call('publish',ARGV[1],3),redis.call('publish','other',4)}";
+    for round in 0..8 {
+        let counts = wire.call(&format!("EVAL {script} 1 runs news{round}"));
+        assert_eq!(counts.as_array().unwrap(), [round + 1, 1, 2, 0].map(Value::Integer));
+        for heard in
+            ["message # 1", "pmessage news* # 1", "smessage # 2", "message # 3", "pmessage news* # 3"]
+        {
+            assert_eq!(subscriber.receive().unwrap(), words(&heard.replace('#', &format!("news{round}"))));
+        }
+    }
+}
+
+#[test]
+fn a_burst_for_many_subscriptions_is_delivered_in_short_turns() {
+    const SUBSCRIBERS: usize = 400;
+    let cluster = Cluster::start(1, 1);
+    let script = "EVAL for\ti=1,250\tdo\tredis.call('publish','news',i)end 0";
+    let subscribe = |_| {
+        let mut wire = cluster.connect(0);
+        wire.pipeline(&Vec::from_iter((0..16).map(|it| format!("PSUBSCRIBE new[s{it}]")))).unwrap();
+        wire
+    };
+    assert!(!always_overruns(&mut cluster.connect(0), 0, |wire| {
+        let mut subscribers = Vec::from_iter((0..SUBSCRIBERS).map(subscribe));
+        assert_eq!(wire.call(script), Value::Null);
+        let last = (0..250 * 16).map(|_| subscribers[0].receive().unwrap()).reduce(|_, next| next);
+        assert_eq!(last, Some(words("pmessage new[s9] news 250")));
+    }));
+}
+
+#[test]
+fn a_write_of_many_keys_makes_its_events_in_short_turns() {
+    let cluster = Cluster::start(1, 1);
+    let mut wire = cluster.connect(0);
+    assert_eq!(wire.call("CONFIG SET notify-keyspace-events K$"), ok());
+    let pairs = String::from_iter((0..16_000).map(|key| format!(" {{a}}{key} 1")));
+    assert!(!always_overruns(&mut wire, 0, |wire| {
+        let mut subscriber = cluster.connect(0);
+        subscriber.call("SUBSCRIBE __keyspace@0__:{a}0");
+        assert_eq!(wire.call(&format!("MSETEX 16000{pairs} EX 1000")), Value::Integer(1));
+        assert_eq!(subscriber.receive().unwrap(), words("message __keyspace@0__:{a}0 set"));
+    }));
 }
 
 /// The bound is a share of the work's own time, so that it holds at any speed.

@@ -48,6 +48,17 @@ fn pushes_in_quick_succession_serve_waiters_in_order_of_arrival() {
 }
 
 #[test]
+fn a_waiter_that_is_woken_for_one_key_passes_nobody_on_another() {
+    let cluster = Cluster::start(1, 1);
+    let mut waiters = ["BLPOP {q}high 0", "BLPOP {q}high {q}low 0"].map(|it| block(cluster.address(0), it));
+    // A command that is still new may take an element first. This one's time-out comes after the others' first tries.
+    assert_eq!(cluster.connect(0).call("BLPOP {q}high {q}low 0.3"), Value::Null);
+    cluster.connect(0).pipeline(&["MULTI", "RPUSH {q}low 1", "RPUSH {q}high 1", "EXEC"]).unwrap();
+    assert_eq!(waiters[1].receive().unwrap(), words("{q}low 1"));
+    assert_eq!(waiters[0].receive().unwrap(), words("{q}high 1"));
+}
+
+#[test]
 fn no_element_is_lost_or_taken_twice_while_its_owners_are_killed_and_frozen() {
     let (mut cluster, gateway) = with_gateway(3);
     let (address, mut pushed) = (gateway.address(), 0);

@@ -106,9 +106,33 @@ fn a_transactions_message_does_not_pass_one_that_is_refused_while_both_wait() {
     wire.stream.write_all(&encode(&["MULTI", &format!("INCR {kept}"), &publish, "EXEC"])).unwrap();
     assert_eq!(error_code(&wire.receive().unwrap()), Some("TRYAGAIN"));
     cluster.fleet.thaw(seat).unwrap();
-    let last = (0..4).map_while(|_| wire.receive().ok()).last();
-    assert!(
-        last.iter().filter_map(Value::as_array).all(|steps| error_code(&steps[1]) == Some("ERR")),
-        "{last:?}"
-    );
+    let replies = [(); 4].map(|()| wire.receive().unwrap());
+    let steps = replies[3].as_array().unwrap_or_else(|| panic!("{replies:?}"));
+    assert_eq!((&steps[0], error_code(&steps[1])), (&Value::Integer(1), Some("ERR")));
+}
+
+/// S118 and S119.
+#[test]
+fn a_script_whose_channel_is_out_of_reach_keeps_its_reply_or_changes_nothing() {
+    let Takeover { mut cluster, ports, kept, orphan, .. } = Takeover::prepare(Duration::ZERO);
+    let gateway = start_gateway(&mut cluster, &[]);
+    cluster
+        .fleet
+        .freeze(NodeId::Memory(usize::from(key_slot(orphan.as_bytes()) / (SLOT_COUNT / 2))))
+        .unwrap();
+    cluster.fleet.kill(NodeId::Compute(0)).unwrap();
+    let pop_by = |way: std::net::SocketAddr| {
+        let (mut wire, jobs) = (Wire::connect(way), format!("{kept}{way}"));
+        let pop_and = |rest| format!("EVAL local\tjob=redis.call('lpop',KEYS[1]){rest} 1 {jobs} {orphan}");
+        assert_eq!(wire.call(&format!("RPUSH {jobs} first second")), Value::Integer(2));
+        let announcing = pop_and("for\ti=1,2000\tdo\tredis.call('publish',ARGV[1],i)end\treturn(job)");
+        assert_eq!(wire.call(&announcing).as_text(), Some("first"));
+        let uncounted = format!("{:?}", wire.call(&pop_and("return(redis.call('publish',ARGV[1],job))")));
+        assert!(uncounted.contains("counted in time; nothing was changed"), "{uncounted}");
+        assert_eq!(wire.call(&format!("LPOP {jobs}")).as_text(), Some("second"));
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| pop_by(ports[1]));
+        pop_by(gateway.address());
+    });
 }
