@@ -77,6 +77,7 @@ const SABOTAGES: &[&str] = &[
     "S35.gap",
     "S118",
     "S119",
+    "S135",
     "S39",
     "S63.given_up",
     "S46",

@@ -6,14 +6,14 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_host::{next_turn, now, sleep};
-use tenure_orders::news::{Kind, Topic};
+use tenure_host::{next_turn, now, sleep, spawn};
+use tenure_orders::news::Kind;
 use tenure_resp::Request;
 use tenure_users::{Denial, Reason, User};
 use tenure_verbs::{LoginDelay, Secrets};
 
 use super::common::is;
-use super::subscribing::topics_of;
+use super::subscribing::{await_changes, topics_of};
 use crate::client::{Connection, Role};
 use crate::replies;
 use crate::state::Front;
@@ -171,18 +171,35 @@ pub async fn follow_users(front: Rc<Front>) {
         for connections in front.clients.all().chunks(CONNECTIONS_PER_TURN) {
             for connection in connections {
                 let Some(before) = connection.session.borrow().user.clone() else { continue };
-                let may_stay = |user: &User| {
-                    let may_hear = |it: &Topic| user.rights.have_channel(&it.name, it.kind == Kind::Pattern);
-                    user.is_on && topics_of(&front, connection).iter().all(may_hear)
-                };
                 match users.0.get(before.name()) {
                     _ if Arc::ptr_eq(&before, &ADMIN) => {}
                     None if Arc::ptr_eq(&before, &CLIENT) || Arc::ptr_eq(&before, &ANYONE) => {}
-                    Some(user) if may_stay(user) => set_user(&front, connection, Some(user.clone())),
+                    Some(user) if user.is_on => {
+                        set_user(&front, connection, Some(user.clone()));
+                        if connection.session.borrow().subscribed_bytes > 0
+                            && user.rights.text != before.rights.text
+                        {
+                            spawn(end_if_channel_is_lost(front.clone(), connection.clone()));
+                        }
+                    }
                     _ => front.clients.end(connection),
                 }
             }
             next_turn().await;
+        }
+    }
+}
+
+/// S91: it takes as many turns as it needs.
+async fn end_if_channel_is_lost(front: Rc<Front>, connection: Rc<Connection>) {
+    await_changes(&front, &connection).await;
+    for topic in topics_of(&front, &connection) {
+        if front.matching.is_over() {
+            front.matching.next().await;
+        }
+        let is_lost = |user: &Arc<User>| !user.rights.have_channel(&topic.name, topic.kind == Kind::Pattern);
+        if connection.session.borrow().user.as_ref().is_some_and(is_lost) {
+            return front.clients.end(&connection);
         }
     }
 }

@@ -171,10 +171,7 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
             greet(front, connection, request)
         }
         Reset if connection.session.borrow().subscribed_bytes > 0 => {
-            return defer(front, connection, call, async |front, connection, _| {
-                subscribing::remove_all(front, connection).await;
-                Ok(session::reset(front, connection))
-            });
+            return subscribing::end_all_before(front, connection, call);
         }
         Reset => session::reset(front, connection),
         Quit => {

@@ -1,213 +1,79 @@
 //! `SUBSCRIBE`, `UNSUBSCRIBE` and their kin, and `PUBSUB`. Any node serves any channel, but see `news::following`.
 
-use std::cell::Cell;
+mod changing;
+
+use std::cell::RefMut;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
-use futures_util::future::{Either, select};
+use bytes::Bytes;
+use futures_util::future::select;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_commands::{Call, Pattern, Rejection};
-use tenure_host::{now, spawn, timeout};
 use tenure_orders::Work;
 use tenure_orders::news::{Kind, Listening, MOST_PATTERNS, MOST_TOPIC_BYTES, Topic};
-use tenure_resp::{Reply, Request, key_slot};
+use tenure_resp::key_slot;
 
+pub use self::changing::{end_all_before, subscribe, unsubscribe};
 use super::common::{Replied, encode, subcommand, unknown_subcommand};
 use crate::client::{Connection, Port};
 use crate::news::{self, Confirmations};
-use crate::replies;
 use crate::routing::{MALFORMED_REPLY, ask};
 use crate::state::Front;
-use crate::state::subscriptions::{Audience, Subscription};
+use crate::state::subscriptions::{Audience, Subscription, Topics};
 
 const MOST_NAME_BYTES: usize = 4 << 10;
 /// A topic is in this many of a front's tables.
 const TABLES: usize = 4;
-/// The answer to an `UNSUBSCRIBE` waits only so that counts of subscribers are right from then on.
-const UNSUBSCRIBING_PATIENCE: Duration = Duration::from_millis(200);
-/// S94: a request that changes more topics than this, in all feeds together, is run in pieces.
-const CHANGES_AT_ONCE: usize = 4096;
 const QUESTIONS_AT_ONCE: usize = 8;
-/// Longer than a takeover, and within the 5 s in which every request is answered.
-const SETTING_PATIENCE: Duration = Duration::from_secs(4);
-const NO_ROOM: &str = "ERR the cluster's clients have reached a node's limit of 8192 different patterns, or of 256 MiB of subscriptions";
 
-fn kind_of(call: &Call) -> Kind {
-    match call.command().name {
-        "psubscribe" | "punsubscribe" => Kind::Pattern,
-        "ssubscribe" | "sunsubscribe" => Kind::Shard,
-        _ => Kind::Channel,
+/// Only for a connection that has asked for a change, and has not been forgotten.
+fn own<'a>(front: &'a Front, connection: &Connection) -> RefMut<'a, Topics> {
+    RefMut::map(front.subscriptions.by_connection.borrow_mut(), |all| {
+        all.get_mut(&connection.id).expect("it is kept until its last change is settled")
+    })
+}
+
+/// The connection's later requests go by this, and so need not wait for the owners.
+fn set_wanted(front: &Front, connection: &Connection, topic: &Topic, is_wanted: bool) {
+    let all = &mut own(front, connection).all;
+    let was_wanted = if is_wanted { !all.insert(topic.clone()) } else { all.remove(topic) };
+    if !connection.is_closed() {
+        let [had, has] = [was_wanted, is_wanted].map(|is| usize::from(is) * TABLES * topic.bytes());
+        let bytes = &mut connection.session.borrow_mut().subscribed_bytes;
+        *bytes = *bytes + has - had;
     }
 }
 
-fn named_topics(call: &Call) -> impl Iterator<Item = Topic> {
-    call.request()
-        .arguments_from(1)
-        .map(|name| Topic { kind: kind_of(call), name: Bytes::copy_from_slice(name) })
-}
-
-/// S98: an unanswered request may yet make a message, which a change of subscriptions must not overtake.
-fn would_overtake(front: &Front, connection: &Connection) -> bool {
-    let first =
-        front.subscriptions.by_connection.borrow().get(&connection.id).map_or(0, |it| it.in_order_below);
-    let output = connection.output.borrow();
-    !output.has_answered(first..output.next_ticket())
-}
-
-/// The first few, and whether there are more.
-fn first_piece(front: &Front, mut topics: impl Iterator<Item = Topic>) -> (Vec<Topic>, bool) {
-    let (mut piece, mut changes) = (Vec::new(), 0);
-    while changes < CHANGES_AT_ONCE
-        && let Some(topic) = topics.next()
-    {
-        changes += news::partitions_of(front.layout, &topic).len();
-        piece.push(topic);
-    }
-    (piece, topics.next().is_some())
-}
-
-/// Each topic has a reply of its own, so the rest of a request can be run as another.
-fn end_piece(front: &Front, connection: &Connection, call: &Call, topics_done: usize, has_more: bool) {
-    if let Some(own) = front.subscriptions.by_connection.borrow_mut().get_mut(&connection.id) {
-        own.in_order_below = connection.output.borrow().next_ticket();
-    }
-    if has_more {
-        let rest = call.request().arguments_from(1).skip(topics_done);
-        let words = Vec::from_iter([call.request().argument(0)].into_iter().chain(rest));
-        connection.park(Call::new(Request::from_arguments(&words)).expect("it is the same command"));
-    }
-    // So that the time slice for reading requests sees what this one took.
-    now();
-}
-
-fn count_of(front: &Front, connection: &Connection, kind: Kind) -> usize {
-    front.subscriptions.by_connection.borrow().get(&connection.id).map_or(0, |it| it.count(kind))
-}
-
-fn acknowledge(command: &str, name: Option<&[u8]>, count: usize, reply: &mut Reply<'_>) {
-    reply.push(3);
-    reply.bulk(command);
-    reply.bulk_or_null(name);
-    reply.count(count);
-}
-
-/// It is answered once the owners know of it. Any message that comes sooner waits behind that answer.
-pub fn subscribe(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) {
-    if would_overtake(front, connection) {
-        return connection.park(call.clone());
-    }
-    let (mut confirmations, mut topics) = (Confirmations::default(), Vec::new());
-    let (piece, has_more) = first_piece(front, named_topics(call));
-    let added: Result<(), Bytes> = piece.into_iter().try_for_each(|topic| {
-        let is_refused = add(front, connection, &topic, &mut confirmations)?;
-        topics.push((topic, count_of(front, connection, kind_of(call)), is_refused));
-        Ok(())
-    });
-    let ticket = connection.reserve(topics.iter().map(|(topic, ..)| topic.bytes()).sum(), false);
-    end_piece(front, connection, call, topics.len(), has_more && added.is_ok());
-    let (command, protocol) = (call.command().name, connection.session.borrow().protocol);
-    let (front, connection) = (front.clone(), connection.clone());
-    spawn(async move {
-        let confirm = async {
-            if topics.iter().any(|(topic, ..)| topic.may_get_events()) {
-                timeout(SETTING_PATIENCE, news::await_setting(&front)).await?;
-                confirmations.ask_again();
-            }
-            confirmations.try_wait().await
-        };
-        let closed = pin!(connection.closed.until(|| connection.is_closed()));
-        let Either::Left((confirmed, _)) = select(pin!(confirm), closed).await else { return };
-        if confirmed.is_none() {
-            // S96: ioredis may renew only what was confirmed. The close tells that nothing can be counted on.
-            front.clients.end(&connection);
-        }
-        let (mut output, mut refused) = (BytesMut::new(), 0);
-        let reply = &mut Reply::new(&mut output, protocol);
-        for (topic, count, is_refused) in &topics {
-            if settle(&front, &connection, topic, is_refused.get()) {
-                acknowledge(command, Some(&topic.name), count.saturating_sub(refused), reply);
-            } else {
-                refused += 1;
-                reply.error(NO_ROOM);
-            }
-        }
-        output.extend(added.err());
-        replies::answer(&front, &connection, ticket, output.freeze());
-    });
-}
-
-/// Confirms a subscription that its owners have answered for. Removes it, and returns false, if one had no room.
-fn settle(front: &Rc<Front>, connection: &Rc<Connection>, topic: &Topic, was_refused: bool) -> bool {
-    let audience = front.subscriptions.by_topic.borrow().get(topic).cloned();
-    let subscriptions = audience.as_ref().map(|it| it.subscriptions.borrow());
-    let Some(own) = subscriptions.as_ref().and_then(|it| it.get(&connection.id)) else {
-        // A later request has ended it, or an earlier one for the same topic was refused.
-        return !was_refused;
-    };
-    if !own.is_refused.get() {
-        own.confirmed_at.get_or_init(|| front.subscriptions.moment());
-        return true;
-    } else if own.has_heard.get() {
-        // Another owner's message follows the error, and would be taken for a reply.
-        front.clients.end(connection);
-    }
-    drop(subscriptions);
-    remove(front, connection, topic, &mut Confirmations::default());
-    false
-}
-
-pub fn unsubscribe(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) {
-    if would_overtake(front, connection) {
-        return connection.park(call.clone());
-    }
-    let (mut output, mut confirmations) = (BytesMut::new(), Confirmations::default());
-    let (topics, has_more) = match front.subscriptions.by_connection.borrow().get(&connection.id) {
-        Some(own) if call.request().argument_count() == 1 => {
-            let onwards = own.all.range(Topic { kind: kind_of(call), name: Bytes::new() }..);
-            first_piece(front, onwards.take_while(|topic| topic.kind == kind_of(call)).cloned())
-        }
-        _ => first_piece(front, named_topics(call)),
-    };
-    let reply = &mut Reply::new(&mut output, connection.session.borrow().protocol);
-    let (command, count) = (call.command().name, || count_of(front, connection, kind_of(call)));
-    for topic in &topics {
-        remove(front, connection, topic, &mut confirmations);
-        acknowledge(command, Some(&topic.name), count(), reply);
-    }
-    if topics.is_empty() {
-        acknowledge(command, None, count(), reply);
-    }
-    let ticket = connection.reserve(output.len(), false);
-    end_piece(front, connection, call, topics.len(), has_more);
-    let (front, connection) = (front.clone(), connection.clone());
-    spawn(async move {
-        timeout(UNSUBSCRIBING_PATIENCE, confirmations.wait()).await;
-        replies::answer(&front, &connection, ticket, output.freeze());
-    });
-}
-
-pub async fn remove_all(front: &Rc<Front>, connection: &Connection) {
-    let first = || front.subscriptions.by_connection.borrow().get(&connection.id)?.all.first().cloned();
-    while let Some(topic) = first() {
-        front.subscriptions.time_slice.pace().await;
-        remove(front, connection, &topic, &mut Confirmations::default());
-    }
-}
-
-pub fn topics_of(front: &Front, connection: &Connection) -> Vec<Topic> {
-    front
+/// Until the changes that the connection has asked for by now are settled.
+pub async fn await_changes(front: &Front, connection: &Connection) {
+    let latest = front
         .subscriptions
         .by_connection
         .borrow()
         .get(&connection.id)
-        .iter()
-        .flat_map(|it| &it.all)
-        .cloned()
-        .collect()
+        .and_then(|it| it.latest_change.clone());
+    if let Some(latest) = latest {
+        latest.settled().await;
+    }
+}
+
+/// They may change between any two. One that stays throughout comes once.
+pub fn topics_of(front: &Front, connection: &Connection) -> impl Iterator<Item = Topic> {
+    topics_from(front, connection, Kind::Channel)
+}
+
+fn topics_from(front: &Front, connection: &Connection, kind: Kind) -> impl Iterator<Item = Topic> {
+    let mut start = Included(Topic { kind, name: Bytes::new() });
+    std::iter::from_fn(move || {
+        let by_connection = front.subscriptions.by_connection.borrow();
+        let topic = by_connection.get(&connection.id)?.all.range((start.as_ref(), Unbounded)).next()?;
+        start = Excluded(topic.clone());
+        Some(topic.clone())
+    })
 }
 
 /// Whether its feeds could take it as a new topic.
@@ -234,13 +100,12 @@ pub fn check_room(front: &Front, topic: &Topic) -> Result<(), Bytes> {
     Err(front.encode_error(format_args!("ERR {error}")))
 }
 
-/// Returns the subscription's [`Subscription::is_refused`].
 fn add(
     front: &Rc<Front>,
     connection: &Rc<Connection>,
     topic: &Topic,
     confirmations: &mut Confirmations,
-) -> Result<Rc<Cell<bool>>, Bytes> {
+) -> Result<(), Bytes> {
     news::redirect_for(front, connection, topic).map_or(Ok(()), Err)?;
     let all = &front.subscriptions;
     let audiences = &mut *all.by_topic.borrow_mut();
@@ -256,40 +121,19 @@ fn add(
         }
     };
     let subscriptions = &mut *audience.subscriptions.borrow_mut();
-    let is_new = !subscriptions.contains_key(&connection.id);
-    // A repeat waits for the owners too, since they may yet refuse the first.
-    news::set_topic(front, topic, subscriptions.len() as u32 + u32::from(is_new), confirmations);
-    if let Some(known) = subscriptions.get(&connection.id) {
-        return Ok(known.is_refused.clone());
-    }
-    let (confirmed_at, is_refused, has_heard) = Default::default();
-    subscriptions.insert(
-        connection.id,
-        Subscription {
-            connection: connection.clone(),
-            made_at: all.moment(),
-            confirmed_at,
-            is_refused,
-            has_heard,
-        },
-    );
-    let by_connection = &mut *all.by_connection.borrow_mut();
-    let own = by_connection.entry(connection.id).or_insert_with(|| {
-        spawn(forget_when_closed(front.clone(), connection.clone()));
-        Default::default()
+    subscriptions.entry(connection.id).or_insert_with(|| {
+        let (on_since, changes, heard_early) = Default::default();
+        Subscription { connection: connection.clone(), made_at: all.moment(), on_since, changes, heard_early }
     });
-    own.all.insert(topic.clone());
-    own.sharded += usize::from(topic.kind == Kind::Shard);
-    connection.session.borrow_mut().subscribed_bytes += TABLES * topic.bytes();
-    Ok(subscriptions[&connection.id].is_refused.clone())
+    // A repeat waits for the owners too, since they may yet refuse the first.
+    news::set_topic(front, topic, subscriptions.len() as u32, confirmations);
+    Ok(())
 }
 
 fn remove(front: &Rc<Front>, connection: &Connection, topic: &Topic, confirmations: &mut Confirmations) {
     let all = &front.subscriptions;
-    let (audiences, by_connection) = (&mut *all.by_topic.borrow_mut(), &mut *all.by_connection.borrow_mut());
-    let Some((audience, own)) = audiences.get_mut(topic).zip(by_connection.get_mut(&connection.id)) else {
-        return;
-    };
+    let audiences = &mut *all.by_topic.borrow_mut();
+    let Some(audience) = audiences.get(topic) else { return };
     if audience.subscriptions.borrow_mut().remove(&connection.id).is_none() {
         return;
     }
@@ -300,17 +144,17 @@ fn remove(front: &Rc<Front>, connection: &Connection, topic: &Topic, confirmatio
         all.everywhere.update(|count| count - usize::from(news::is_everywhere(topic)));
         all.for_events.update(|count| count - usize::from(topic.may_get_events()));
     }
-    own.all.remove(topic);
-    own.sharded -= usize::from(topic.kind == Kind::Shard);
-    if !connection.is_closed() {
-        connection.session.borrow_mut().subscribed_bytes -= TABLES * topic.bytes();
-    }
+    set_wanted(front, connection, topic, false);
 }
 
 async fn forget_when_closed(front: Rc<Front>, connection: Rc<Connection>) {
     let closed = pin!(connection.closed.until(|| connection.is_closed()));
     select(closed, pin!(news::end_when_left_behind(&front, &connection))).await;
-    remove_all(&front, &connection).await;
+    await_changes(&front, &connection).await;
+    for topic in topics_of(&front, &connection) {
+        remove(&front, &connection, &topic, &mut Confirmations::default());
+        front.subscriptions.time_slice.pace().await;
+    }
     front.subscriptions.by_connection.borrow_mut().remove(&connection.id);
 }
 

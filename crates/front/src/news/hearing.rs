@@ -4,13 +4,14 @@
 //!
 //! S94: telling subscribers is a chore of the feed, and takes as many turns as it needs. Publishers wait for it.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use tenure_commands::Message;
 use tenure_host::hooks;
-use tenure_orders::NodeId;
 use tenure_orders::news::{Item, Kind, News, Topic};
+use tenure_orders::{NodeId, PartitionId};
 use tenure_resp::key_slot;
 
 use super::following::is_left_behind;
@@ -26,6 +27,15 @@ const MOST_UNREAD_BYTES: usize = 32 << 20;
 const AMPLE_UNDELIVERED_BYTES: usize = 1 << 20;
 /// ...and with this much, a further message ends its feed.
 const MOST_UNDELIVERED_BYTES: usize = 128 << 20;
+const NO_ROOM: &str = "ERR the cluster's clients have reached a node's limit of 8192 different patterns, or of 256 MiB of subscriptions";
+
+/// How things stood when a message was heard.
+struct Heard {
+    at: u64,
+    from: Option<NodeId>,
+    partition: PartitionId,
+    dropping: Rc<BTreeSet<Topic>>,
+}
 
 /// `from` is `None` for this node's own owner.
 pub fn hear(front: &Front, from: Option<NodeId>, News { partition, feed: id, item }: News) {
@@ -43,7 +53,13 @@ pub fn hear(front: &Front, from: Option<NodeId>, News { partition, feed: id, ite
         }
         (Item::Message(message), _) => {
             front.subscriptions.undelivered_bytes.update(|bytes| bytes + chore_bytes(&message));
-            feed.chores.add(deliver(feed.front(), message, from, front.subscriptions.moment()));
+            let heard = Heard {
+                at: front.subscriptions.moment(),
+                from,
+                partition,
+                dropping: feed.dropping.borrow().clone(),
+            };
+            feed.chores.add(deliver(feed.front(), message, heard));
         }
         (Item::Changed(key), _) => front.waiters.note_change(&key),
         (Item::Ended { is_whole: true }, State::Open { epoch, .. }) => end(&feed, State::HandedOver(epoch)),
@@ -91,7 +107,11 @@ fn tell_of_gap(feed: &Rc<Feed>) {
     let gap_at = front.subscriptions.moment();
     feed.chores.add(async move {
         let tell = |topic: &Topic, _: &u32| {
-            front.subscriptions.by_topic.borrow().get(topic).inspect(|it| disconnect(&front, it, gap_at));
+            if let Some(audience) = front.subscriptions.by_topic.borrow().get(topic) {
+                disconnect_if(&front, audience, |it| {
+                    it.was_confirmed_before(gap_at) || it.heard_early.borrow().contains(&broken.partition)
+                });
+            }
         };
         front.subscriptions.time_slice.visit(&broken.topics, .., tell).await;
     });
@@ -99,9 +119,12 @@ fn tell_of_gap(feed: &Rc<Feed>) {
 
 /// Tells those who counted on messages at that moment that they may have missed some.
 pub(super) fn disconnect(front: &Front, audience: &Audience, gap_at: u64) {
-    for Subscription { connection, confirmed_at, .. } in audience.subscriptions.borrow().values() {
-        let was_confirmed = confirmed_at.get().is_some_and(|&at| at < gap_at);
-        if was_confirmed && !connection.is_ending() && !hooks::sabotaged("S35.gap") {
+    disconnect_if(front, audience, |it| it.was_confirmed_before(gap_at));
+}
+
+fn disconnect_if(front: &Front, audience: &Audience, has_gap: impl Fn(&Subscription) -> bool) {
+    for subscription @ Subscription { connection, .. } in audience.subscriptions.borrow().values() {
+        if has_gap(subscription) && !connection.is_ending() && !hooks::sabotaged("S35.gap") {
             hooks::probe("front: a subscriber was told of a gap");
             front.counters.subscriber_gaps.add();
             front.clients.end(connection);
@@ -114,7 +137,11 @@ pub(super) fn note_refusal(front: &Front, feed: &Feed, topic: &Topic) {
     if topic.kind == Kind::Key {
         feed.refused_keys.borrow_mut().insert(topic.clone());
     } else if let Some(audience) = front.subscriptions.by_topic.borrow().get(topic) {
-        audience.subscriptions.borrow().values().for_each(|subscription| subscription.is_refused.set(true));
+        for change in
+            audience.subscriptions.borrow().values().flat_map(|it| &it.changes).filter(|it| it.is_start)
+        {
+            change.outcome.get_or_init(|| Err(front.encode_error(NO_ROOM)));
+        }
         disconnect(front, audience, front.subscriptions.moment());
     }
 }
@@ -134,15 +161,17 @@ fn chore_bytes(message: &Message) -> usize {
     512 + message.bytes()
 }
 
-async fn deliver(front: Rc<Front>, message: Message, from: Option<NodeId>, heard_at: u64) {
+async fn deliver(front: Rc<Front>, message: Message, heard: Heard) {
     let (all, Message { channel, payload, is_sharded }) = (&front.subscriptions, &message);
-    let by_name =
-        all.by_topic.borrow().get(&Topic { kind: Kind::of(&message), name: channel.clone() }).cloned();
+    let named = Topic { kind: Kind::of(&message), name: channel.clone() };
+    let by_name = all.by_topic.borrow().get(&named).filter(|_| !heard.dropping.contains(&named)).cloned();
     let mut audiences = Vec::from_iter(by_name.map(|audience| (None, audience)));
     if !is_sharded {
         let [patterns, keys] = [Kind::Pattern, Kind::Key].map(|kind| Topic { kind, name: Bytes::new() });
         let add_if_matching = |topic: &Topic, audience: &Rc<Audience>| {
-            if audience.pattern.as_ref().is_some_and(|pattern| pattern.matches(channel)) {
+            if audience.pattern.as_ref().is_some_and(|pattern| pattern.matches(channel))
+                && !heard.dropping.contains(topic)
+            {
                 audiences.push((Some(topic.name.clone()), audience.clone()));
             }
         };
@@ -155,29 +184,40 @@ async fn deliver(front: Rc<Front>, message: Message, from: Option<NodeId>, heard
             None => &[if *is_sharded { b"smessage" } else { b"message" }, channel, payload],
         };
         let mut by_protocol = [None, None];
-        let give = |_: &u64, Subscription { connection, has_heard, made_at, .. }: &Subscription| {
+        let give = |_: &u64, subscription: &Subscription| {
+            let (Subscription { connection, made_at, on_since, .. }, change) =
+                (subscription, subscription.next_change());
+            let held_bytes = change.map_or(0, |it| it.messages.borrow().len());
             let is_hidden = |(database, key)| {
-                connection.session.borrow().restrictions().is_some_and(|it| !it.show_key(database, key))
+                let restrictions =
+                    change.map_or(connection.session.borrow().restrictions(), |it| it.restrictions.clone());
+                restrictions.is_some_and(|it| !it.show_key(database, key))
             };
-            if *made_at > heard_at || connection.is_ending() || subject.is_some_and(is_hidden) {
+            if *made_at > heard.at || connection.is_ending() || subject.is_some_and(is_hidden) {
                 return;
-            } else if from.is_some() && is_left_behind(&front, connection, &message) {
+            } else if heard.from.is_some() && is_left_behind(&front, connection, &message) {
                 return front.clients.end(connection);
-            } else if connection.output.borrow().reply_bytes() > MOST_UNREAD_BYTES {
+            } else if connection.output.borrow().reply_bytes() + held_bytes > MOST_UNREAD_BYTES {
                 tracing::warn!(client = %connection.address, "closing a connection: it does not read its messages");
                 front.counters.shed_connections.add();
                 front.clients.close(connection);
                 return;
             }
-            let protocol = connection.session.borrow().protocol;
+            let protocol = change.map_or(connection.session.borrow().protocol, |it| it.protocol);
             let encoded = by_protocol[protocol as usize].get_or_insert_with(|| {
                 front.encode(protocol, |reply| {
                     reply.push(words.len());
                     words.iter().for_each(|word| reply.bulk(word));
                 })
             });
-            has_heard.set(true);
-            push(&front, connection, encoded.clone());
+            if !subscription.was_confirmed_before(heard.at) {
+                subscription.heard_early.borrow_mut().insert(heard.partition);
+            }
+            if let Some(change) = change {
+                change.messages.borrow_mut().extend_from_slice(encoded);
+            } else if on_since.is_some() {
+                push(&front, connection, encoded.clone());
+            }
         };
         all.time_slice.visit(&audience.subscriptions, .., give).await;
     }

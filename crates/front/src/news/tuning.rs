@@ -54,6 +54,24 @@ impl Confirmations {
         Confirmations(wanted.map(|feed| (feed.partition, (feed.clone(), feed.check()))).collect())
     }
 
+    pub fn ask_about(&mut self, front: &Front, topic: &Topic) {
+        let feeds = front.feeds.borrow();
+        for feed in partitions_of(front.layout, topic).iter().filter_map(|partition| feeds.get(partition)) {
+            self.0.insert(feed.partition, (feed.clone(), feed.check()));
+        }
+    }
+
+    /// S135: until subscribers have what the owners had sent when they were asked. `None` if one is out of reach.
+    pub async fn drain(&self, patience: Duration) -> Option<()> {
+        if !hooks::sabotaged("S135") {
+            timeout(patience, self.try_wait()).await??;
+            for (feed, _) in self.0.values() {
+                feed.chores.catch_up().await;
+            }
+        }
+        Some(())
+    }
+
     pub fn ask_again(&mut self) {
         self.0.values_mut().for_each(|(feed, wanted)| *wanted = feed.check());
     }
@@ -120,6 +138,8 @@ async fn keep_tuned(front: Rc<Front>, feed: Rc<Feed>) {
         let (wanted, before) = (feed.wanted.get(), feed.state.get());
         let topics = topics_to_send(&feed);
         let sent = Vec::from_iter(topics.iter().map(|(topic, _)| topic.clone()));
+        let dropped = topics.iter().filter(|(_, clients)| *clients == 0).map(|(topic, _)| topic.clone());
+        feed.dropping.replace(Rc::new(dropped.collect()));
         let listening = if let State::Open { .. } = before {
             Listening::Tune { feed: id, events: wanted_events(&front), topics }
         } else {
@@ -130,6 +150,7 @@ async fn keep_tuned(front: Rc<Front>, feed: Rc<Feed>) {
         };
         let is_all = feed.unsent.borrow().is_empty();
         let answer = send(listening).await;
+        feed.dropping.take();
         let has_ended = || feed.id.get().is_none();
         if let Ok(open @ (Value::Integer(1) | Value::Array(_))) = &answer {
             let refused = open.as_array().into_iter().flatten().filter_map(Value::as_integer);

@@ -34,6 +34,8 @@ pub struct Feed {
     pub topic_bytes: Cell<usize>,
     /// Those whose counts the owner has not been sent.
     pub unsent: RefCell<BTreeSet<Topic>>,
+    /// Those that the owner is being told to drop. A gap follows their last messages, so a new subscriber must get none.
+    pub dropping: RefCell<Rc<BTreeSet<Topic>>>,
     /// Counts the reasons to speak to the owner...
     pub wanted: Cell<u64>,
     /// ...and it has answered for this many, with no gap since.

@@ -1,24 +1,64 @@
 //! Which clients have subscribed to what.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
+use std::sync::Arc;
 
+use bytes::{Bytes, BytesMut};
 use tenure_commands::Pattern;
 use tenure_host::{Signal, TimeSlice};
+use tenure_orders::PartitionId;
 use tenure_orders::news::{Kind, Topic};
+use tenure_resp::Protocol;
+use tenure_users::Rights;
 
 use crate::client::{Connection, Ticket};
 
+/// A request that starts or ends subscriptions. S136: those of a connection are **settled** in order, each as a whole.
+#[derive(Default)]
+pub struct Change {
+    pub is_start: bool,
+    /// These two are for its messages, since later requests may change the connection's.
+    pub protocol: Protocol,
+    pub restrictions: Option<Arc<Rights>>,
+    /// For a start, its error or the moment from which its client counts on every message.
+    pub outcome: OnceCell<Result<u64, Bytes>>,
+    /// They leave with its reply: behind a start's, and ahead of an end's.
+    pub messages: RefCell<BytesMut>,
+    pub is_settled: Cell<bool>,
+    pub has_settled: Signal,
+}
+
+impl Change {
+    pub async fn settled(&self) {
+        self.has_settled.until(|| self.is_settled.get()).await;
+    }
+}
+
+/// It lasts while it is on or has changes.
 pub struct Subscription {
     pub connection: Rc<Connection>,
     /// It gets the messages that are heard after this [moment](Subscriptions::moment).
     pub made_at: u64,
-    /// Its client has been answered, and counts on getting every message from then on.
-    pub confirmed_at: OnceCell<u64>,
-    /// S77: an owner had no room for it. Its requests need to know that even if it has ended.
-    pub is_refused: Rc<Cell<bool>>,
-    pub has_heard: Cell<bool>,
+    /// While it is on, the [outcome](Change::outcome) of its start.
+    pub on_since: Option<u64>,
+    /// Those that have yet to be settled.
+    pub changes: VecDeque<Rc<Change>>,
+    /// Where its messages from before its confirmation came from.
+    pub heard_early: RefCell<BTreeSet<PartitionId>>,
+}
+
+impl Subscription {
+    pub fn was_confirmed_before(&self, moment: u64) -> bool {
+        let unsettled = self.changes.iter().filter_map(|change| change.outcome.get()?.as_ref().ok());
+        self.on_since.iter().chain(unsettled).any(|&at| at < moment)
+    }
+
+    /// The one that is to turn it on or off.
+    pub fn next_change(&self) -> Option<&Rc<Change>> {
+        self.changes.iter().find(|change| change.is_start != self.on_since.is_some())
+    }
 }
 
 pub struct Audience {
@@ -30,16 +70,18 @@ pub struct Audience {
 /// One connection's.
 #[derive(Default)]
 pub struct Topics {
+    /// As they will be if none of its changes is refused.
     pub all: BTreeSet<Topic>,
-    pub sharded: usize,
+    pub latest_change: Option<Rc<Change>>,
+    counts: [usize; 2],
     /// Every request before this one has been answered, or changes subscriptions.
     pub in_order_below: Ticket,
 }
 
 impl Topics {
-    /// As replies count them.
-    pub fn count(&self, kind: Kind) -> usize {
-        if kind == Kind::Shard { self.sharded } else { self.all.len() - self.sharded }
+    /// Of those that are on. Replies count sharded channels apart.
+    pub fn count(&mut self, kind: Kind) -> &mut usize {
+        &mut self.counts[usize::from(kind == Kind::Shard)]
     }
 }
 

@@ -345,7 +345,7 @@ impl Recipe {
             "S89" | "S90" => Recipe::Drill(Drill::Expiries),
             "S46" => Recipe::Drill(Drill::NewEvents),
             "S118" | "S119" => Recipe::Drill(Drill::ScriptMessages),
-            "S35.backlog" | "S35.gap" | "S93" => Recipe::Drill(Drill::Subscribers),
+            "S35.backlog" | "S35.gap" | "S135" | "S93" => Recipe::Drill(Drill::Subscribers),
             "S11.own_clock" => Recipe::Drill(Drill::WrongClock),
             "S11.paused" | "S111" => Recipe::Drill(Drill::StoppedClock),
             "S15" => Recipe::OldDisk,

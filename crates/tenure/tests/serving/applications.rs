@@ -6,6 +6,7 @@ mod dialogues;
 mod events;
 mod functions;
 mod publishing;
+mod subscribing;
 mod users;
 mod waiting;
 

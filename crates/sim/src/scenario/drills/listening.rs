@@ -1,4 +1,4 @@
-//! Drills of S34 to S36, S39, S46, S63, S93, S118 and S119. Clients wait and listen at one node, while a partition goes from owner to owner.
+//! Drills of S34 to S36, S39, S46, S63, S93, S118, S119 and S135. Clients wait and listen at one node, while a partition goes from owner to owner.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -143,6 +143,7 @@ pub async fn pop_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> {
 /// leave it out of a count.
 pub async fn listen_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> {
     let (stage, dice) = (Stage::start(cluster).await, &cluster.world.dice);
+    leave_behind_a_message(&stage).await?;
     let (is_planned, is_over, published) = (dice.one_in(2), Cell::new(false), Cell::new(0));
     let subscribe = async || {
         let mut client = stage.client();
@@ -231,6 +232,19 @@ pub async fn publish_from_scripts(cluster: &Rc<Cluster>) -> Result<(), String> {
         Ok(())
     };
     try_join3(converse("a", "b"), converse("b", "a"), faults).await.map(drop)
+}
+
+/// S135: a message is still on its way to the front when its subscriber leaves.
+async fn leave_behind_a_message(stage: &Stage) -> Result<(), String> {
+    let (world, mut subscriber) = (&stage.cluster.world, stage.client());
+    stage.say(&mut subscriber, "SUBSCRIBE last").await;
+    let [owner, front] = [&stage.owner, &stage.front].map(|node| node.process.machine);
+    world.network.stall_connections(world, owner, front, world.dice.millis(0..=30));
+    say_at(&address_of(&stage.owner), &mut stage.client(), "PUBLISH last 7").await;
+    match stage.say(&mut subscriber, world.dice.pick(&["UNSUBSCRIBE", "RESET"])).await {
+        Some(heard) if number_in(&heard) == Some(7) => Ok(()),
+        heard => Err(format!("in place of its last message, a subscriber got {heard:?}")),
+    }
 }
 
 /// A library is replaced while a front's clock stands still. The front may have a read of the old one in flight.

@@ -301,3 +301,23 @@ fn many_names_under_many_wildcard_rules_are_all_checked_and_make_no_long_turn() 
         [ok(), Value::Null]
     );
 }
+
+#[test]
+fn many_subscriptions_are_checked_against_new_rules_in_no_long_turn() {
+    let rules = String::from_iter((0..250).map(|number| format!(" &*:{number}:*")));
+    let directory = TempDir::new().unwrap();
+    let allow = |more| save(&directory, &format!("user app on >app +@all{rules} {more}"));
+    let cluster = Cluster::start_with(|config| {
+        (config.compute_nodes, config.compute_flags) = (1, vec!["--acl-file".into(), allow("&last")]);
+    });
+    let channels = (0..1600).map(|number| format!("{number:0200}:249:")).chain(["last".into()]);
+    let subscriptions = Vec::from_iter(channels.map(|channel| format!("SUBSCRIBE {channel}")));
+    assert!(!always_overruns(&mut log_in(cluster.address(0), "app"), 0, |wire| {
+        allow("&last");
+        eventually("it has the channel", || error_code(&wire.call("PUBLISH last 1")).is_none());
+        let mut subscriber = log_in(cluster.address(0), "app");
+        assert_eq!(subscriber.pipeline(&subscriptions).unwrap().iter().find_map(error_code), None);
+        allow("");
+        assert!(subscriber.is_closed());
+    }));
+}
