@@ -148,11 +148,14 @@ async fn share_a_seat_with_a_clone(cluster: &Rc<Cluster>) -> Outcome {
 
     let reaches_originals = dice.one_in(3);
     if let Ok(stranger) = fork.start_worker(reaches_originals).await {
+        // Its first use of the shared member waits for the former addresses.
+        _ = stranger.hold_lease(shared as u16).await;
+        sleep(NOTICE).await;
         let (machines, effect) = (vec![stranger.process.machine], Effect::Die(Death::Kill));
         cluster.world.arm(Trap {
             machines,
             step: Step::SendRootSwap,
-            spared: 3 + dice.below(4) as u64,
+            spared: 3 + dice.below(6) as u64,
             effect,
         });
         _ = stranger.order(async |stage| stage.actor.site.take_over(0, u32::MAX).await.map(drop)).await;
