@@ -3,6 +3,8 @@
 - **Found by** outside reading of the manual.
 - **Showed as** a `SET` that is taken with no login, where there is no password file.
 - **Cause.** As in Valkey, `default` keeps its rights unless the file names it.
-- **Open.** [The fix](../../experiments/closed-default-user.patch) is one line, and is not applied. The acceptance scripts of B204, B235 and others need the open default: they use keys on loopback with no login, under such a file.
-  That is the same request as the hole's, so no rule can refuse one and serve the other.
-- **Test.** `acl_file_leaves_default_open`, which is expected to fail.
+- **Fix.** With such a file and no `--password-file`, there is no default user.
+- **Test.** `a_file_without_a_default_user_lets_nobody_in_without_a_login`.
+- **Cost.** Clients and gateways that relied on it must log in, or the file must have `user default on nopass ~* &* +@all`. That differs from Valkey.
+  Some outside scripts' set-ups send the same request as the hole's, and so must fail: `gateway/denied_name_loses_watch.py`, `messages/celery_runs_twice.py`, and those of `guards/` whose users lack `default`.
+  `a_greeting_counts_even_if_it_is_denied`, `celery_runs_twice` and `serving::applications::users` cover their subjects.

@@ -114,9 +114,8 @@ fn load_acl<'a>(
             |user: &&Arc<User>| user.needs_no_password() && !(has_passwords && user.name() == "default");
         let remedy = match users.0.values().find(is_open) {
             Some(user) => format!("give one to the user {:?}", user.name()),
-            None if has_passwords || users.0.contains_key("default") => return Ok(()),
-            None if users.0.is_empty() => "give --password-file".into(),
-            None => "add the line 'user default off', or give --password-file".into(),
+            None if has_passwords || !users.0.is_empty() => return Ok(()),
+            None => "give --password-file".into(),
         };
         Err(format!(
             "listening on {listen} lets other machines in, so clients need a password: {remedy}, or \
@@ -138,7 +137,7 @@ mod tests {
     fn beyond_loopback_no_user_may_go_without_a_password() {
         let file = tempfile::NamedTempFile::new().unwrap();
         for (text, passwords, refusal) in [
-            ("user a on >a", &[][..], Some("'user default off'")),
+            ("user a on >a", &[][..], None),
             ("user a on >a", &["client"], None),
             ("user a on >a\nuser default off nopass", &[], None),
             ("user default on nopass", &[], Some("the user \"default\"")),

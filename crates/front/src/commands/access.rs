@@ -37,6 +37,7 @@ fn built_in(start: &str, exceptions: &str) -> Arc<User> {
 pub(super) fn user_named(front: &Front, name: &[u8]) -> Option<Arc<User>> {
     let config = &front.config;
     let of_flags = match name {
+        b"default" if config.acl.has_file() && config.passwords.is_empty() => None,
         // If a gateway's cluster has passwords, its admins are not the gateway's.
         b"default" if config.has_passwords() || config.logs_in() => Some(&*CLIENT),
         b"default" => Some(&*ANYONE),

@@ -71,6 +71,22 @@ fn assert_error(reply: Value, part: &str) {
 }
 
 #[test]
+fn a_file_without_a_default_user_lets_nobody_in_without_a_login() {
+    let (mut cluster, file) = (Cluster::start(1, 1), tempfile::NamedTempFile::new().unwrap());
+    fs::write(&file, STAFF).unwrap();
+    let flags = ["--acl-file", file.path().to_str().unwrap()];
+    let gateway =
+        Gateway::start(&mut cluster.fleet, Port::reserve(0).unwrap(), &flags, &Default::default()).unwrap();
+    fs::write(&file, "user app on >app ~* +@all").unwrap();
+    eventually("it has read the new file", || Wire::connect(gateway.address()).call("AUTH app app") == ok());
+    let tries = ["SET a 1", "AUTH any", "AUTH default any", "AUTH admin any", "GET a"];
+    let replies = Wire::connect(gateway.address()).pipeline(&tries).unwrap();
+    let codes = ["NOAUTH", "WRONGPASS", "WRONGPASS", "WRONGPASS", "NOAUTH"];
+    assert_eq!(Vec::from_iter(replies.iter().map(error_code)), codes.map(Some));
+    eventually("its user is served", || log_in(gateway.address(), "app").call("SET a 1") == ok());
+}
+
+#[test]
 fn a_users_rules_hold_for_commands_transactions_scripts_functions_and_listings() {
     let stage = Stage::start();
     let mut root = log_in(stage.ways[0], "root");
