@@ -284,7 +284,9 @@ impl<O: Operation> Ownership<O> {
             }
         }
         let dependency = dependency.max(queues.last_reaching_for(&job));
-        match self.issue_receipt(queues, &mut job, dependency) {
+        let dependency = self.issue_receipt(queues, &mut job, dependency);
+        job.has_staged = false;
+        match dependency {
             Dependency::None => self.await_confirmation(partition, queues, job, finished),
             Dependency::Flying => queues.flying.attach(job),
             Dependency::Staged => {

@@ -74,6 +74,8 @@ pub(crate) struct JobState<O> {
     /// It is a client's read, and the cache has not yet been told of it.
     pub is_news: bool,
     pub has_sender: bool,
+    /// It has just staged changes of its own, and has yet to be dispatched.
+    pub has_staged: bool,
     /// S18: it is a repeat that has yet to look for its receipt, or it has found one.
     pub may_have_run: bool,
 }
@@ -96,6 +98,7 @@ impl<O: Operation> JobState<O> {
             puts: false,
             is_news: work.is_client_read(access),
             has_sender: sending.is_some(),
+            has_staged: false,
             may_have_run: sending.is_some_and(|sending| sending.is_repeat),
             work,
         });

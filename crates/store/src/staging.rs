@@ -154,6 +154,7 @@ impl<O: Operation> Ownership<O> {
                 Change::Put(value) => queues.staged.write(hash, job.work.key(number), Some(value)),
             }
         }
+        job.has_staged = true;
         true
     }
 }

@@ -123,7 +123,7 @@ impl Clients {
     pub fn release(&self, connection: &Connection) {
         let lingers = connection.lingers();
         if let Some(stream) = self.close(connection).filter(|_| lingers) {
-            self.lingering.add(connection.id, stream, connection.used_at());
+            self.lingering.add(stream, connection.used_at());
         }
     }
 

@@ -39,10 +39,7 @@ pub async fn accept(front: &Rc<Front>, listener: Listener, port: Port) {
                 front.counters.rejected_connections.add();
                 turn_away(&stream, "-CLUSTERDOWN this node is cut off from the pool; use another\r\n");
                 continue;
-            } else if overflow::is_full(front)
-                && !front.clients.lingering.make_room()
-                && !anonymous::make_room(front)
-            {
+            } else if overflow::is_full(front) && !anonymous::make_room(front) {
                 overflow::admit_if_peer(front, &pending_callers, stream, address);
                 continue;
             }

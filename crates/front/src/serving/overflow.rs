@@ -31,7 +31,7 @@ pub fn pending_callers() -> PendingCallers {
 }
 
 pub fn is_full(front: &Front) -> bool {
-    front.clients.count() + front.clients.lingering.count_with_dormant() >= front.config.max_clients
+    front.clients.count() + front.clients.lingering.count() >= front.config.max_clients
         || room() != Room::Ample
 }
 

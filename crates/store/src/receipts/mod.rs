@@ -216,6 +216,8 @@ impl<O: Operation> Ownership<O> {
             (None, Some(reply)) if !ledger.needs_annex(reply.len()) => {
                 Receipt::Reply(Bytes::copy_from_slice(&reply))
             }
+            // It may wait for a batch only for the sake of order, or of `TIME`.
+            (None, Some(_)) if !job.has_staged && self.shared.site.is_tight() => Receipt::Forgotten,
             (None, Some(reply)) => {
                 // S10: one that changed nothing frees nothing, and gets none of the reserve.
                 let is_worth_it = dependency == Dependency::Staged || !self.shared.site.is_tight();

@@ -15,6 +15,7 @@ mod pins;
 mod receipts;
 mod rig;
 mod shortage;
+mod told_time;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -47,7 +47,6 @@ pub async fn be_careless(cluster: &Rc<Cluster>) -> Result<(), String> {
         while say(&["CLIENT KILL NAME busy"]).await != Some(Value::Integer(1)) {
             sleep(LOOK).await;
         }
-        sleep(cluster.world.dice.pick(&[Duration::ZERO, 2 * PATIENCE])).await;
         for _ in 0..3 {
             sleep(cluster.world.dice.millis(100..=2000)).await;
             stream.write_all(b"INCR count\r\n").await?;
