@@ -70,3 +70,25 @@ No request failed in those. But an earlier run of `bbc35fe`, from which the host
 
 To try that on purpose, each server core got a rival that spun half the time, in spells of 10 to 90 ms. Both builds then collapse alike, with 73 to 83% of requests late and no wrong answer.
 Failed requests were 8,896, 29,033 and 0 on `9493c1a`, and 45,926, 418 and 0 on `9638efc`. So this is overload, which neither sheds. It does not show whether the earlier collapse is cured.
+
+## At 8bed6646
+
+Commit 65813d0e and the fixes as of 8bed6646 ran in turn, three times each, as release builds on an otherwise idle 32-core virtual machine. An outside generator checked every answer, and found every finished run linearizable.
+Servers had 16 cores. Keys had 1 KB, caches were 1%, and requests were 90% `GET` at Zipf 0.99. Figures are medians, with their ranges.
+
+| 12 compute and 4 memory nodes, 2 million keys, 5 s | 65813d0e | With the fixes |
+|---|---|---|
+| 4,000 requests in flight, million a second | 0.98 (0.81 to 1.19) | 1.10 (1.05 to 1.28) |
+| `GET` p99 at 400,000 a second, ms | 11.8 (6.3 to 43.0) | 9.2 (2.8 to 16.4) |
+| `SET` p99 there | 13.8 (7.8 to 45.1) | 10.5 (4.6 to 18.9) |
+
+The ranges overlap, so this shows neither a cost nor a gain. The host withheld between 1 and 6% of the CPU time, unevenly.
+
+| 6 million keys, 200,000 a second: longest wait in each run, s | 65813d0e | With the fixes |
+|---|---|---|
+| From 24 nodes to 96, then four kills | cut short, 0.9, 1.0 | 1.6, 0.9, 1.3 |
+| From 96 nodes to 24 | cut short, 0.9, cut short | cut short, cut short, 0.8 |
+
+No request failed in a finished run. The others met a limit of 100 s on the whole run, loading included, which was too near their usual length. They show nothing.
+
+These loads use only `GET` and `SET` on the cluster port. Each bug's file has what its own fix costs.
