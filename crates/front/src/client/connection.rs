@@ -128,7 +128,7 @@ impl Visited for Connection {
     }
 
     fn arrived_bytes(&self) -> u64 {
-        self.input.borrow().received_bytes() + self.stream.borrow().as_ref().map_or(0, Stream::unread_bytes)
+        self.input.borrow().received_bytes() + self.unread_bytes()
     }
 }
 
@@ -299,7 +299,11 @@ impl Connection {
     }
 
     pub fn has_unread_bytes(&self) -> bool {
-        self.arrived_bytes() > self.input.borrow().received_bytes()
+        self.unread_bytes() > 0
+    }
+
+    pub fn unread_bytes(&self) -> u64 {
+        self.stream.borrow().as_ref().map_or(0, Stream::unread_bytes)
     }
 
     /// A burst may end here.

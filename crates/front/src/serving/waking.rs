@@ -6,7 +6,7 @@
 //!
 //! A machine whose clocks stood still learns of its pause only from the pool. So the loss of a partition counts whenever it is found.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -50,8 +50,8 @@ async fn judge(front: &Rc<Front>) {
     let pause = front.clients.pauses.last(began).filter(|pause| pause.began != waking.judged_pause.get());
     let is_confirmed = front.backend.confirm_partitions(waking.judged_losses.get()).await;
     accept_waiting_callers(front).await;
-    if pause.is_some() && !front.has_unjudged_loss() {
-        look_for_hang_ups(front).await;
+    if let Some(pause) = pause.filter(|_| !front.has_unjudged_loss()) {
+        look_for_hang_ups(front, pause.began).await;
     }
 
     let losses = front.backend.losses();
@@ -79,37 +79,51 @@ async fn accept_waiting_callers(front: &Front) {
 
 /// A client may have given up although nobody replaced the node. Its hang-up comes behind all that it sent, which is
 /// read ahead meanwhile. One that has sent too much for that is taken to have given up, except by a gateway, whose
-/// pauses refuse nothing (S44). No socket holds that much, so such a client was still sending after the pause.
-async fn look_for_hang_ups(front: &Rc<Front>) {
+/// pauses refuse nothing (S44). So is one whose socket this node was too slow to empty in time.
+async fn look_for_hang_ups(front: &Rc<Front>, paused_at: Instant) {
     let received = |connections: &[Rc<Connection>]| {
         connections.iter().map(|connection| connection.input.borrow().received_bytes()).sum::<u64>()
     };
     let began = now();
-    let mut blocked = blocked_connections(front);
+    let mut behind = BTreeSet::new();
+    let mut blocked = blocked_connections(front, paused_at);
     while !blocked.is_empty() && began.elapsed() < PATIENCE {
         let before = received(&blocked);
         blocked.iter().for_each(|connection| front.clients.want_visit(connection));
         sleep(BACKLOG_QUIET).await;
+        behind.extend(blocked.iter().filter(|it| has_backlog_in_socket(it)).map(|it| it.id));
         let is_read = |it: &Rc<Connection>| !it.should_read_ahead(|| true) || !it.is_readable();
         if received(&blocked) == before && blocked.iter().all(is_read) {
             break;
         }
-        blocked = blocked_connections(front);
+        blocked = blocked_connections(front, paused_at);
     }
     if !front.config.is_gateway() {
-        blocked.iter().filter(|it| it.input.borrow().bytes() >= READ_AHEAD_BYTES).for_each(|it| disown(it));
+        let is_overdue = began.elapsed() >= PATIENCE;
+        let may_hide_one = |it: &&Rc<Connection>| {
+            it.input.borrow().bytes() >= READ_AHEAD_BYTES || is_overdue && behind.contains(&it.id)
+        };
+        blocked.iter().filter(may_hide_one).for_each(|it| disown(it));
     }
 }
 
 /// Those that have work held, or a write that another node may doubt, and may have filled their sockets.
-fn blocked_connections(front: &Front) -> Vec<Rc<Connection>> {
+/// A busy node may not yet have come round to the request that it will hold.
+fn blocked_connections(front: &Front, paused_at: Instant) -> Vec<Rc<Connection>> {
     let stalls = front.lanes.stalls.borrow();
     let mut held =
         Vec::from_iter(stalls.values().flat_map(|stall| &stall.held).filter_map(|it| it.client().cloned()));
     held.extend(front.channels.peers().iter().flat_map(|channel| channel.writers()));
-    let late = front.clients.all().into_iter().filter(|connection| connection.awaits_hang_up());
-    let blocked = held.into_iter().chain(late).filter(|connection| connection.bytes() >= BACKLOG_BYTES);
-    BTreeMap::from_iter(blocked.map(|connection| (connection.id, connection))).into_values().collect()
+    let is_next = |it: &Connection| {
+        it.awaits_visit.get() && (it.parked_bytes() > 0 || it.latest.get().began() <= paused_at)
+    };
+    let late = front.clients.all().into_iter().filter(|it| it.awaits_hang_up() || is_next(it));
+    let blocked = BTreeMap::from_iter(held.into_iter().chain(late).map(|it| (it.id, it)));
+    blocked.into_values().filter(|it| it.bytes() >= BACKLOG_BYTES || has_backlog_in_socket(it)).collect()
+}
+
+fn has_backlog_in_socket(connection: &Connection) -> bool {
+    connection.unread_bytes() >= BACKLOG_BYTES as u64
 }
 
 fn disown(connection: &Connection) {

@@ -300,16 +300,49 @@ fn a_node_that_wakes_replaced_redirects_the_transaction_that_waited() {
     assert!(is_redirected);
 }
 
-#[test]
-fn a_node_that_nobody_replaced_finds_a_hang_up_behind_a_long_pipeline() {
-    // A node that has no partition loses none.
+/// A node that has no partition loses none.
+fn node_without_partitions() -> (Cluster, NodeId, Port) {
     let mut cluster = Cluster::start_with(|config| {
         (config.compute_nodes, config.threads) = (1, 1);
         config.init_flags = vec!["--partitions".into(), "1".into()];
     });
-    let reserved = Port::reserve(0).unwrap();
+    let port = Port::reserve(0).unwrap();
+    let node = cluster.fleet.add_compute_with(&["--any-key-listen", &port.address.to_string()]).unwrap();
+    (cluster, node, port)
+}
+
+#[test]
+fn a_node_that_wakes_to_much_work_runs_no_write_that_has_a_hang_up_behind_it() {
+    let (mut cluster, frozen, port) = node_without_partitions();
+    for key in 0..3 {
+        cluster.fleet.wait_until_ready().unwrap();
+        let mut wires = [(); 2].map(|()| Wire::connect(port.address));
+        wires.iter_mut().for_each(|wire| assert_eq!(wire.call("PING"), status("PONG")));
+        // Each takes long to compile.
+        let load = |script| format!("SCRIPT LOAD return({}{key}.{script})", "1\tor\t".repeat(4000));
+        let writes = vec![format!("SET {key} {}", "x".repeat(4000)); 1000];
+        cluster.fleet.freeze(frozen).unwrap();
+        for (wire, requests) in wires.iter_mut().zip([Vec::from_iter((0..40).map(load)), writes]) {
+            // Only what the sockets take, so that no thread of this test has to keep up with the node.
+            wire.stream.set_nonblocking(true).unwrap();
+            assert!(wire.stream.write(&encode(&requests)).unwrap() > 0);
+            wire.stream.set_nonblocking(false).unwrap();
+        }
+        wires[1].stream.shutdown(Shutdown::Write).unwrap();
+        thread::sleep(Duration::from_millis(200));
+        eventually("it is written", || cluster.connect(0).call(&format!("SET {key} new")) == ok());
+        cluster.fleet.thaw(frozen).unwrap();
+        while wires[1].receive().is_ok() {}
+        assert!(cluster.connect(0).call(&format!("GET {key}")) == bulk("new"), "it went back");
+        // This follows whatever the node still held.
+        assert!(Wire::connect(port.address).call(&format!("GET {key}")) == bulk("new"), "it went back later");
+    }
+}
+
+#[test]
+fn a_node_that_nobody_replaced_finds_a_hang_up_behind_a_long_pipeline() {
+    let (mut cluster, frozen, reserved) = node_without_partitions();
     let port = reserved.address;
-    let frozen = cluster.fleet.add_compute_with(&["--any-key-listen", &port.to_string()]).unwrap();
     for key in 0..4 {
         cluster.fleet.wait_until_ready().unwrap();
         let (mut wire, old) = (Wire::connect(port), format!("SET {key} {}", "x".repeat(4000)));
