@@ -308,7 +308,9 @@ impl Fleet {
         if marker.exists() {
             return Ok(());
         }
-        let mut arguments = words(&[&"init", &"--pool", &self.pool()]);
+        // A memory node listens at once, but answers only when it has written its files.
+        let wait = format!("{}ms", self.config.patience.as_millis());
+        let mut arguments = words(&[&"init", &"--pool", &self.pool(), &"--wait", &wait]);
         if self.config.copies() == 1 {
             arguments.extend(words(&[&"--copies", &1]));
         }
@@ -352,6 +354,10 @@ impl Fleet {
 
 impl Drop for Fleet {
     fn drop(&mut self) {
+        // A test that fails takes its directory with it.
+        for id in self.ids().filter(|_| thread::panicking()) {
+            eprintln!("The log of {id} ends:\n{}", self.log_tail(&id.to_string()));
+        }
         // Compute nodes go first, or their logs would end in complaints about the pool.
         while self.nodes.pop_last().is_some() {}
     }

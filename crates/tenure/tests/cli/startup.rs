@@ -1,8 +1,8 @@
 use rustix::process::Signal;
 use tempfile::TempDir;
-use tenure_fleet::{Client, NodeId, Port};
+use tenure_fleet::{Client, Config, Fleet, NodeId, Port};
 
-use crate::support::{Tenure, check_keys, eventually, fails, fleet, memory_line, port, succeeds, write_keys};
+use crate::support::*;
 
 #[test]
 fn nodes_start_in_any_order_and_say_what_they_wait_for() {
@@ -58,6 +58,24 @@ fn init_waits_for_memory_nodes_but_not_for_ever() {
     init.expect("waiting");
     let _holder = Tenure::start(&memory_line(memory.address, directory.path()));
     assert!(init.wait().success());
+}
+
+#[test]
+fn a_fleet_waits_for_a_silent_memory_node_for_longer_than_init_would() {
+    let directory = TempDir::new().unwrap();
+    let script = format!(
+        r#"#!/bin/sh
+        case $1 in
+            memory) echo $$ >"$0.pid" ;;
+            init) node=$(cat "$0.pid"); kill -STOP $node; export TENURE_WAIT=0s; (sleep 3; kill -CONT $node) & ;;
+        esac
+        exec "{BINARY}" "$@""#
+    );
+    // Another test's fork may still hold a file that this process wrote, which could then not be run.
+    let (source, binary) = (file(&directory, "source", &script), directory.path().join("tenure"));
+    assert!(std::process::Command::new("install").arg(source).arg(&binary).status().unwrap().success());
+    let config = Config::new(binary, directory.path());
+    Fleet::start(Config { memory_nodes: 1, compute_nodes: 1, ..config }).expect("the fleet starts");
 }
 
 #[test]
