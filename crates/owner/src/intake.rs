@@ -29,6 +29,7 @@ const LOOK: Duration = Duration::from_millis(100);
 fn looks_to_finish(trust: Trust) -> usize {
     match trust {
         Trust::Gateway => 40,
+        Trust::Node if hooks::sabotaged("S107.steady") => 20,
         Trust::Node => 600,
     }
 }

@@ -108,6 +108,7 @@ const SABOTAGES: &[&str] = &[
     "S107",
     "S107.order",
     "S107.reply",
+    "S107.steady",
     "S108",
     "S110",
     "S26",

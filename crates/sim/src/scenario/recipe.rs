@@ -340,7 +340,9 @@ impl Recipe {
             "S47.blocked" | "S47.exec" | "S47.script" => Recipe::Drill(Drill::LostRight),
             "S70" | "S71" | "S72" | "S73" => Recipe::Drill(Drill::CarelessClients),
             "S74.silent" | "S74.stale" => Recipe::Drill(Drill::GatewaysSearch),
-            "S107" | "S107.order" | "S107.reply" | "S108" | "S110" => Recipe::Drill(Drill::SlowCallers),
+            "S107" | "S107.steady" | "S107.order" | "S107.reply" | "S108" | "S110" => {
+                Recipe::Drill(Drill::SlowCallers)
+            }
             "S54" => Recipe::Drill(Drill::Repeats),
             "S89" | "S90" => Recipe::Drill(Drill::Expiries),
             "S46" => Recipe::Drill(Drill::NewEvents),
