@@ -144,6 +144,9 @@ fn a_flood_of_uncached_reads_at_a_slow_memory_node_stops_no_join_and_causes_no_t
                     assert!(
                         replies.iter().all(|reply| reply == value || error_code(reply) == Some("TRYAGAIN"))
                     );
+                    if replies.iter().any(|reply| reply != value) {
+                        wire.connect_anew();
+                    }
                 }
             });
         }

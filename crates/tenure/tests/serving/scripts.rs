@@ -270,16 +270,19 @@ fn pipelined_scripts_whose_first_steps_are_long_do_not_share_a_turn() {
         let script = format!("local x = {}{key} local s = ('1'):rep(1e5) {sums}", "1 or ".repeat(4000));
         write_request(&mut requests, &["EVAL", &script, "1", &key.to_string()]);
     }
-    let (began, mut longest) = (Instant::now(), Duration::ZERO);
+    let (mut began, mut longest) = (Instant::now(), Duration::ZERO);
     thread::scope(|scope| {
         let run = scope.spawn(|| {
             wire.stream.write_all(&requests).unwrap();
             (0..24).for_each(|_| assert_eq!(wire.receive().unwrap(), Value::Null));
         });
         while !run.is_finished() {
-            let asked = Instant::now();
+            let (asked, before) = (Instant::now(), cluster.time_without_a_core(0));
             assert_eq!(other.call("PING"), status("PONG"));
-            longest = longest.max(asked.elapsed());
+            // What other processes take of its core is no part of the node's turn.
+            let withheld = cluster.time_without_a_core(0) - before;
+            longest = longest.max(asked.elapsed().saturating_sub(withheld));
+            began += withheld;
         }
     });
     let limit = (began.elapsed() / 5).clamp(Duration::from_millis(300), Duration::from_millis(500));

@@ -100,6 +100,17 @@ impl Cluster {
         Wire::connect(self.address(node))
     }
 
+    /// For how long the node's first worker has been ready to run, and has had no core.
+    pub fn time_without_a_core(&self, node: usize) -> Duration {
+        let threads = format!("/proc/{}/task", self.fleet.pid(NodeId::Compute(node)).unwrap());
+        let nanos = std::fs::read_dir(threads).unwrap().flatten().find_map(|thread| {
+            let read = |name| std::fs::read_to_string(thread.path().join(name)).ok();
+            read("comm").filter(|name| name.trim() == "worker-0")?;
+            read("schedstat")?.split(' ').nth(1)?.parse().ok()
+        });
+        Duration::from_nanos(nanos.unwrap_or_default())
+    }
+
     pub fn node_at(&mut self, address: SocketAddr) -> NodeId {
         let running = self.fleet.running();
         running.into_iter().find(|&node| self.fleet.addresses(node).unwrap().contains(&address)).unwrap()

@@ -108,7 +108,7 @@ fn replies_for_a_frozen_node_do_not_hold_up_the_owners_clients() {
 fn keeps_its_keys_and_serves_them_beside_a_frozen_node() -> bool {
     let mut scene = Scene::new();
     let (mut wire, value) = (scene.cluster.connect(0), "x".repeat(300_000));
-    assert_eq!(wire.call(&format!("SET {} {value}", scene.other_key)), ok());
+    assert_eq!(Wire::connect(scene.port).call(&format!("SET {} {value}", scene.other_key)), ok());
     scene.with_readers(100, || {
         eventually("replies pile up", || wire.counter("client_buffer_bytes") > 24 << 20);
     });
