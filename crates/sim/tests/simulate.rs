@@ -119,6 +119,7 @@ const SABOTAGES: &[&str] = &[
     "S40.gap",
     "S40.heir",
     "T10",
+    "C48",
     "T11",
     "T13",
     "S30.count",

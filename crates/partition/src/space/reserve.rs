@@ -41,8 +41,10 @@ impl Space {
         Quota { total, ..usual.with_demand(knowledge.met_demand.get()) }
     }
 
+    /// What a cycle can count on. C48: deletes may have taken some.
     pub fn bundle(&self, member: MemberId) -> usize {
-        self.quota(member).bundle
+        let (quota, listed) = (self.quota(member), self.knowledge(member).listed.get());
+        listed.unwrap_or(usize::MAX).clamp(quota.lowest_floor(), quota.bundle)
     }
 
     /// Of many changes that race for a list only one wins, so a worker makes its own one at a time.
@@ -213,6 +215,7 @@ impl Space {
         let bytes =
             pool.read(member, Lane::Request, pool.reserve_address(member), RESERVE_BYTES).await.ok()?;
         let list = ReserveList::read(pool, &bytes, member);
+        self.knowledge(member).listed.set(Some(list.indices.len()));
         self.knowledge(member).demand.set(list.greatest_demand());
         self.knowledge(member).met_demand.set(list.met_demand());
         // An earlier owner may have left a demand that is no longer needed.

@@ -22,6 +22,7 @@ pub struct Step {
     access: Access,
     session: u64,
     sending: Option<Sending>,
+    reply_if_refused: Option<&'static [u8]>,
     action: Box<dyn Fn(&mut Keys<'_>) -> Values>,
     seen: Values,
     reply: oneshot::Sender<Result<Values, Outcome>>,
@@ -55,6 +56,10 @@ impl Operation for Step {
     /// A write that has a sender sees one value.
     fn reply(&self) -> Option<Cow<'_, [u8]>> {
         self.seen[0].as_deref().map(Cow::from)
+    }
+
+    fn reply_if_refused(&self) -> Option<&'static [u8]> {
+        self.reply_if_refused
     }
 
     fn replay(&mut self, receipt: Receipt) {
@@ -141,6 +146,7 @@ impl Rig {
             store: Store::new(pool, leases, Options { cache_bytes, ..Options::default() }),
             session: Cell::new(1),
             sending: Cell::new(None),
+            reply_if_refused: Cell::new(None),
             partitions: self.partitions,
         }
     }
@@ -184,6 +190,7 @@ pub struct Worker {
     pub session: Cell<u64>,
     /// Of the next one only.
     pub sending: Cell<Option<Sending>>,
+    pub reply_if_refused: Cell<Option<&'static [u8]>>,
     partitions: PartitionId,
 }
 
@@ -205,6 +212,7 @@ impl Worker {
                 access,
                 session: self.session.get(),
                 sending: self.sending.take(),
+                reply_if_refused: self.reply_if_refused.take(),
                 action: Box::new(action),
                 seen: Vec::new(),
                 reply,
