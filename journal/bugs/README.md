@@ -11,12 +11,10 @@ B200 to B297 come from outside testing of 65813d0e. B350 to B368 come from indep
 | [B401](B401-reading-scripts-write-receipts.md) | Scripts with long replies that only read make a small pool answer `OOM` | Tried and undone |
 | [B402](B402-long-replies-take-the-reserve.md) | In a full pool, writes with long replies stall others' deletes | Tried and failed |
 | [B403](B403-full-pool-refuses-large-getdel.md) | A full pool refuses `GETDEL` of 4 MB through a gateway | Not reached |
-| [B407](B407-acl-file-leaves-default-open.md) | An ACL file without `default` leaves loopback open | Not reached |
 | [B408](B408-repair-refuses-puts.md) | A small pool within the sizing rule answers `OOM` during a repair | Not reached |
-| [B410](B410-a-clone-still-reaches-its-original.md) | A declared clone that shares a memory node can still harm its original | Seen once, and not traced |
-| [B421](B421-script-publish-counts-nobody.md) | In a script, `PUBLISH` returns 0 | Designed, not built |
-| [B423](B423-waiter-of-two-keys-passes.md) | A client that waits for two keys passes an earlier one | Not reached |
-| [B449](B449-crowded-pool-refuses-a-put.md) | A crowded pool with a node down refuses a put, now and then | Not traced. It can fail CI |
+| [B455](B455-owed-message-dies-with-its-gateway.md) | A script's waiting message dies with its gateway | Caused by B439's fix, which stays because that bug was worse |
+| [B456](B456-script-checks-differ.md) | Two checks of scripts differ from Valkey's | Not reached |
+| [B457](B457-stores-pass-the-budget.md) | Commands that store 100,000 long members pass the budget | Not reached |
 
 ## Partly fixed
 
@@ -24,28 +22,27 @@ B200 to B297 come from outside testing of 65813d0e. B350 to B368 come from indep
 |---|---|---|
 | [B190](B190-a-clone-displaces-its-original.md) | A cluster follows a clone of itself | A declared clone is served apart. Its file says why no fix is possible |
 | [B202](B202-the-order-erased-the-only-copy.md) | The standing order erases the only disk that has some acknowledged writes | Not if the partner's device is rolled back in place, and every writer died too |
-| [B210](B210-old-directories-win.md) | Compute nodes leave the disks in `--pool` for old copies at their former addresses | Not for members that an earlier release replaced, or if `--pool` has proxies |
+| [B210](B210-old-directories-win.md) | Compute nodes leave the disks in `--pool` for old copies at their former addresses | Not if `--pool` has proxies |
 | [B219](B219-leave-applies-twice.md) | A planned leave, or a gateway's clean stop, makes default ioredis apply writes twice | Not for a client that stands still for over 3 s |
-| [B222](B222-go-redis-resends-pipeline.md) | After an outage of 3 s, go-redis applies a pipeline's writes twice through a gateway | Not for go-redis before 9, or a nameless redis-rs |
-| [B224](B224-time-repeats-in-scripts.md) | `TIME` has only milliseconds, so a sliding-window limiter of 100 admits over 1,200 | Not across owners whose times differ |
-| [B226](B226-dbsize-counts-other-databases.md) | `DBSIZE` is wrong while another database is written | Not while a database's first use is being recorded |
+| [B224](B224-time-repeats-in-scripts.md) | `TIME` has only milliseconds, so a sliding-window limiter of 100 admits over 1,200 | Not after an owner whose time was over a second ahead |
 | [B235](B235-celery-runs-twice.md) | Celery runs tasks twice when any node dies, despite the manual's remedy | The manual's recipe is right now. A worker that gossips still does it |
 | [B247](B247-removals-wedge-a-full-pool.md) | Pops, or mere reads, leave a full pool stuck for good: `DEL` and `FLUSHALL` fail | The cause is fixed. A reserve for deletes, and recovery of a wedged pool, [were tried and failed](../../experiments/reserve-for-deletes.patch) |
-| [B255](B255-a-damaged-copy-beat-a-sound-one.md) | A partition stays down as damaged, though one copy is sound | Not if noise covers the log's marker |
 | [B263](B263-bullmq-cannot-finish-jobs.md) | BullMQ can finish no job once `removeOnComplete` meets a backlog | Not beyond 130,000 jobs |
 | [B264](B264-short-trim-refused.md) | A capped stream refuses every `XADD`, and a short trim fails where a longer one works | Not for a trim that fits in no way |
 | [B266](B266-group-cannot-be-destroyed.md) | A group with 600,000 pending entries cannot be destroyed | `DELCONSUMER` still has a limit |
 | [B271](B271-slow-gateway-starves-others.md) | One gateway on a slow link makes a node's other readers wait 15 s | Not for one reply of over 48 MiB |
 | [B283](B283-full-pool-refuses-hdel.md) | A full pool refuses `HDEL` on old hashes | Not for hashes of a megabyte in a small pool |
 | [B293](B293-import-gives-up-on-long-read.md) | `import` cannot copy a collection that takes over 6 s to read | Not for streams, or collections that keep changing |
-| [B351](B351-sharded-messages-twice.md) | ioredis gets sharded messages twice after a join | Still possible for about 100 ms |
-| [B353](B353-cluster-client-counts-database-thrice.md) | Cluster clients count a numbered database once for each node | Only node-redis and GLIDE are refused |
-| [B357](B357-a-replaced-export-overwrites.md) | An export that wakes overwrites a standby in use | Libraries, and keys that were absent |
-| [B405](B405-import-reads-huge-ranges.md) | An import held 4,096 members at once, however long | Not for long members behind short ones |
-| [B406](B406-tests-assume-a-quick-machine.md) | Tests that assumed a quick machine | Five tests still fail on starved cores |
-| [B439](B439-saved-script-loses-reply.md) | Another key's refusal destroyed a saved script's reply | Not if the script's own channel is out of reach |
-| [B442](B442-redis-rs-resends-pipeline.md) | redis-rs applied a pipeline's writes twice | Writes are safe. A message beside a `MOVED` is not |
+| [B330](B330-damaged-receipt-runs-twice.md) | A damaged sheet of receipts lets a write run twice | Not if the sender's time is two minutes ahead, and its repeat as late |
+| [B351](B351-sharded-messages-twice.md) | Ioredis gets sharded messages twice after a join | Not for relayed slots, or node-redis's `SUNSUBSCRIBE` |
+| [B357](B357-a-replaced-export-overwrites.md) | An export that wakes overwrites a standby in use | Not for libraries that go to a cluster of 65813d0e |
+| [B406](B406-tests-assume-a-quick-machine.md) | Tests that assumed a quick machine | Three tests fail when a starved node is replaced. Five other failures did not repeat |
+| [B423](B423-waiter-of-two-keys-passes.md) | A client that waits for two keys passes an earlier one | Not if a push comes during its try |
+| [B439](B439-saved-script-loses-reply.md) | Another key's refusal destroyed a saved script's reply | Not once 32 MiB of messages wait |
+| [B442](B442-redis-rs-resends-pipeline.md) | Redis-rs applied a pipeline's writes twice | A `PUBLISH` beside a `MOVED` is repeated, as on Valkey Cluster |
 | [B444](B444-celery-exits-after-outage.md) | A Celery worker exited for good after an outage of 5 s | Not for a worker with a write in flight |
+| [B462](B462-keys-expire-in-mid-script.md) | Keys expired in the middle of a script | `DEL`'s count, beyond 1,024 keys |
+| [B470](B470-busy-woken-node-misses-a-hang-up.md) | A node that woke to much work put an old value back | A gateway still goes on after looking for 1 s (S44) |
 
 ## Fixed
 
@@ -76,8 +73,10 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B218](B218-epochs-run-out.md) | The 766th `accept-loss` leaves a pool that can never be served |
 | [B220](B220-subscriber-writes-twice.md) | A node's death applies a subscriber's writes twice |
 | [B221](B221-stop-cuts-blocked-pipeline.md) | A clean stop cuts a pipeline that ends in a blocking command, and its writes apply twice |
+| [B222](B222-go-redis-resends-pipeline.md) | After an outage of 3 s, go-redis applies a pipeline's writes twice through a gateway |
 | [B223](B223-saved-transaction-says-try-again.md) | A saved transaction with a `PUBLISH` says `TRYAGAIN … nothing was changed` |
 | [B225](B225-read-fails-next-write.md) | Through a gateway, a valid write fails for the reads ahead of it |
+| [B226](B226-dbsize-counts-other-databases.md) | `DBSIZE` is wrong while another database is written |
 | [B227](B227-deletion-lands-after-final-error.md) | A `DEL` over several slots is told that it will not be applied later, and then is |
 | [B228](B228-refused-setting-takes-effect.md) | `CONFIG SET` is told that nothing changed, and the setting has changed |
 | [B229](B229-message-passes-refused-write.md) | A `PUBLISH` goes out although the write before it was refused |
@@ -104,6 +103,7 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B252](B252-the-order-kept-a-hung-disk.md) | The order keeps a hung disk, and gives up its sound partner |
 | [B253](B253-idle-runs-on-a-stopped-node.md) | While an added node is down, another machine's reboot stops keys |
 | [B254](B254-an-empty-and-smaller-node.md) | A node that returns empty and smaller is neither replaced nor given up |
+| [B255](B255-a-damaged-copy-beat-a-sound-one.md) | A partition stays down as damaged, though one copy is sound |
 | [B256](B256-paused-forwarder-keeps-room.md) | Nodes that pause while they forward large writes hang the owner's other callers |
 | [B257](B257-gateway-follows-stale-node.md) | A gateway goes on following a node that has lost the keepers |
 | [B258](B258-full-node-refuses-gateways.md) | A node that is full of clients refuses gateways, and keeps its keys |
@@ -140,12 +140,12 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B296](B296-export-lets-connections-idle.md) | It also fails if its first copy outlasts Valkey's `timeout` |
 | [B297](B297-move-memory-does-not-wait.md) | `move-memory --wait` does not wait while all memory nodes are starting |
 | [B310](B310-two-renamings-both-succeed.md) | Two renamings at once both succeed |
-| [B330](B330-damaged-receipt-runs-twice.md) | A damaged sheet of receipts lets a write run twice |
 | [B340](B340-scans-show-staging-keys.md) | Scans show staging keys |
 | [B341](B341-late-write-in-numbered-database.md) | A gateway skips its wait for a hang-up in numbered databases |
 | [B342](B342-import-keeps-expired-key.md) | An import revives an expired key |
 | [B350](B350-detained-write-stalls-slot.md) | Pipelines that read and then write stall a database |
 | [B352](B352-key-rules-depose-node.md) | A large request under many wildcard rules stalls its node |
+| [B353](B353-cluster-client-counts-database-thrice.md) | Cluster clients count a numbered database once for each node |
 | [B354](B354-bullmq-flow-is-refused.md) | BullMQ cannot add a flow of 1,000 jobs |
 | [B355](B355-large-catalog-stalls-nodes.md) | A large catalog stalls nodes at each change |
 | [B356](B356-a-loss-empties-the-standby.md) | An export deletes lost keys from its standby |
@@ -172,12 +172,16 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B399](B399-two-disks-lack-one-segment.md) | A test of an old and an empty disk failed on starved cores |
 | [B400](B400-woken-node-expires-late.md) | A node whose clocks stood still serves keys a little past their deadlines |
 | [B404](B404-carried-reads-fail-deletes.md) | In a full pool, deletes failed behind pipelined reads |
+| [B405](B405-import-reads-huge-ranges.md) | An import held 4,096 members at once, however long |
+| [B407](B407-acl-file-leaves-default-open.md) | An ACL file without `default` leaves loopback open |
 | [B409](B409-doubt-delays-deadlines.md) | While the time was in doubt, requests with deadlines took a second |
+| [B410](B410-a-clone-still-reaches-its-original.md) | A declared clone that shares a memory node can still harm its original |
 | [B411](B411-names-of-replaced-members.md) | Replaced members bar a start, if `--pool` has other names or proxies for them |
 | [B412](B412-accept-loss-stops-half-way.md) | `accept-loss` of two members stops half-way |
 | [B415](B415-given-up-job-loses-expiry.md) | A write that was given up loses an `expired` event |
 | [B416](B416-unknown-write-has-no-event.md) | A write of unknown outcome lands with no event |
 | [B420](B420-blocked-consumer-comes-back.md) | A blocked `XREADGROUP` brought back a deleted consumer |
+| [B421](B421-script-publish-counts-nobody.md) | In a script, `PUBLISH` returns 0 |
 | [B422](B422-waiters-refused-one-by-one.md) | In a long outage, one key's blocked clients were refused one at a time |
 | [B424](B424-ioredis-that-resends-nothing-is-deaf.md) | After an outage, an ioredis that resends nothing never heard again |
 | [B430](B430-narrow-link-ends-channel.md) | A large request or reply never crosses a narrow link |
@@ -193,30 +197,36 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B446](B446-keyless-work-waits-for-slot-zero.md) | Through a gateway, work without keys waited for the owner of slot 0 |
 | [B447](B447-refusal-sticks.md) | After one refused pattern, valid subscriptions got its error |
 | [B448](B448-message-passes-refused-transaction.md) | A `PUBLISH` passed the message of a refused transaction that wrote no key |
+| [B449](B449-crowded-pool-refuses-a-put.md) | A crowded pool with a node down refuses a put, now and then |
+| [B450](B450-two-old-copies-halt-the-fleet.md) | Two members that moved to old copies halted every compute node |
+| [B451](B451-a-new-disk-halts-the-fleet.md) | A new disk on a machine that had once moved halted every compute node |
+| [B452](B452-a-second-loss-is-missed.md) | A restore exited 0 through a second accepted loss |
+| [B453](B453-replaced-after-moves.md) | No compute node started after two members that had once moved were replaced |
+| [B454](B454-a-paused-import-overwrites.md) | A paused `import --follow` woke, and overwrote applications' writes |
+| [B460](B460-request-passes-rerun-script.md) | In a leave or a kill, a pipelined `GET` or `DEL` passed the script ahead of it |
+| [B461](B461-time-ahead-of-lifetimes.md) | A script's `TIME` ran ahead of the time that its lifetimes count from |
+| [B463](B463-write-awaiting-note-lands-late.md) | A write that waited for its database's note undid a later one |
+| [B464](B464-timed-replies-take-the-reserve.md) | Scripts that only read `TIME` and a long value took a full pool's reserve |
+| [B471](B471-fleet-gives-init-too-little-time.md) | A local cluster failed to start if its memory nodes took over 10 s |
+| [B480](B480-unsubscribe-drops-messages.md) | `UNSUBSCRIBE` dropped messages that were published before it |
+| [B481](B481-several-errors-for-one-subscribe.md) | One refused `PSUBSCRIBE` got several errors, and shifted later replies |
+| [B482](B482-hole-behind-a-confirmation.md) | A subscriber read its confirmation, then messages 1 and 3 |
+| [B483](B483-acl-change-stalls-a-node.md) | A change of the ACL file got a node with many subscriptions deposed |
+| [B487](B487-dormant-sockets-shut-out-clients.md) | One thread's closed connections shut clients out of the others |
 
 ## What the fixes still lack
 
 | What | For |
 |---|---|
-| An independent attempt to break them | B195, B209, B257, B268, B271, B273, B287, B291, B352, B354, B357, B391, B409, B412, B415, B420, B430, B434, B443, B446 to B448 |
+| An independent attempt to break them | B257, B407, B409, B415, B434, B448, B463, B464, B471, B487; the last part of B222 |
 | Their own test seen to fail without the fix | Some tests of B200, B201, B209 to B211, B227, B247, B251, B285, B355, B359, B360 and B363; those of B279 and B280 |
-| A test that CI runs | B269, B390, B394, B398, B404, B409, B412, B434; B268's fan-out |
-| A place in the simulator | S55, S57, S75 to S77, S81 to S83, S112 to S117; a sabotage of C40 |
+| A test that CI runs | B390, B394, B404 |
+| A place in the simulator | S55, S57, S75 to S77, S81 to S83, S112 to S117, S136; C22's count of others' holdings; a sabotage of C40 |
 | A test that kills the server at each point of a watch | The libraries that S70 allows |
 
 ## Narrowed promises
 
-| Promise | Verdict |
-|---|---|
-| N4, a watch that commits unchecked | Fixed for every library that gives its name, except redis-py with a health check and a password. [The proof for the rest](B20-watch-commits-unwatched.md) |
-| N5, refused watches | Wider, for N4's sake |
-| N6, a disk lost in `migrate`, and snapshots | Impossible: see the files of B16 and K6 |
-| N7, another pool, and twins | Twins are fixed (B211). For unnamed pools, see [the proof](../naming-a-pool.md) |
-| N8, a cluster that follows its copy | Partly fixed (B190, B209) |
-| N17, reads that get `UNKNOWN` | Fixed where receipts lacked room (B201). The rest is not reached |
-| N20 | The empty hash (B200) and staging keys (B340) are fixed, and the budget partly (B263 to B266). `PUBLISH` in scripts is open (B421) |
-| N26 | The hung disk and the returning node are fixed (B250 to B252). The rest is not reached |
-| All others of N1 to N28, and the other rows of the known issues | Not reached |
+[The verdicts](verdicts.md) cover each promise that 65813d0e had narrowed, its known limits and its eased tests.
 
 ## Leads
 
@@ -225,7 +235,9 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 - redis-py's `ClusterPubSub` had not recovered 18 s after a leave, and GLIDE's subscribers missed messages after one.
 - Full pools refused a few deletes and reads under a recorded load.
 - Tests give `init` too little time when dozens of clusters start at once on a busy disk.
-- After a refused subscription, the counts in later replies can be too high, and a `SUBSCRIBE` that is pipelined with its `UNSUBSCRIBE` may get the limit's error.
+- By the code, a `PUBLISH` that overlaps an `UNSUBSCRIBE` may count a subscriber that does not get it. Until its error, a refused subscription fails the RESP2 commands behind it.
+- After B449's fix, one of two floods of an overfull pool got 15 `TRYAGAIN`s. None did before it.
+- The manual says less than 65813d0e's in two places: blocked clients can pass each other in bursts over 32, and a write that changed nothing can get `UNKNOWN` in a nearly full pool.
 - In one run in a full pool, 2 of 191 `ZPOPMIN 40` got `OOM`.
 - One push for 100 blocked clients took 2 to 3 s on a slow pool, against 0.3 s before B288's fix.
 - Full pools gave waits of up to 10 s under faults, on an overloaded machine.

@@ -36,7 +36,7 @@ A model gave them from the journal, the tests and their history. It ran only wha
 | N18 | Time without CPU counts towards no limit | **Not reached.** |
 | N19 | `TRYAGAIN` with slow disks and a paused memory node (B187) | **Fixed** for values of 1 KB (`slow_syncs_refuse_puts`). **Not reached** for 10 KB. |
 | N20 | An empty hash; staging keys; a missing `expired` | **Fixed:** B200, B340, and `a_key_that_is_written_just_after_its_deadline_is_announced_as_expired_first`. |
-| | `PUBLISH` returns 0 in scripts | **Not reached** ([B421](B421-script-publish-counts-nobody.md)). |
+| | `PUBLISH` returns 0 in scripts | **Fixed** ([B421](B421-script-publish-counts-nobody.md)). |
 | | 100,000 members a command | **Fixed** for listings, samples, most trims and groups (B264 to B266, B290). **Not reached** for the rest. |
 | N21 | Large commands delay other keys; a waiting script holds its slot | **Not reached.** The largest trims, which used to be refused, delay them by 100 ms. |
 | N22 | `OOM` at half full on few cores | **Fixed** (`a_slow_cycle_keeps_its_room_from_puts_and_is_no_full_pool`). |
@@ -150,7 +150,7 @@ A model gave them from the journal, the tests and their history. It ran only wha
 | `DBSIZE` and `check` count inexactly | **Not reached.** |
 | An unfinished export holds part of a transaction | **Not reached.** |
 | At a gateway, later requests pass a retry | **Not reached.** |
-| An ACL file without `default` | **Tried and failed:** [the fix](B407-acl-file-leaves-default-open.md) breaks programs that rely on the open default. |
+| An ACL file without `default` | **Fixed** ([B407](B407-acl-file-leaves-default-open.md)). |
 | A gateway's password reaches all data; Lua is C; a socket's mode | **Not reached.** |
 | A leave has no limit; overload refuses nothing | As N28 and N23. |
 | A full pool refuses scattered removals | **Not reached.** [B247](B247-removals-wedge-a-full-pool.md)'s fix rests on it. |
