@@ -197,3 +197,6 @@ Models that wrote none of these changes judged them, unless a row says otherwise
 | The tests of `export --resume` | Gone with the feature. None shows yet that an unanswered write ends an export. |
 | `dozens_of_removals…`, which is new | Its bound was eased once. It is now stricter in three cases, and **looser** in steps of two: 1 MiB, not 480 KiB. |
 | `a_time_out_with_the_key_out_of_reach_is_no_null`, which is new | It blocks in `XREAD`, not `BLPOP`. In 1 run of 20 the pop got `UNKNOWN`, which is right for a try that the kill meets. |
+| `clone_shares_a_node` | It now forces B410's order of events, and had lost its concurrent writes. The old form is kept as `clone_runs_beside_writes`. |
+| The drills in `rot.rs` and `clones.rs` | **Looser** in their new branches: noise beside an old disk may give `Damaged`, and two thirds of the runs with a first root ignore the heir's result. The clone's worker is now cut off from the originals. |
+| `a_numbered_database_has_no_slots_on_any_way_in` | **Looser:** it greets as redis-py, since nameless clients now get B353's error. |

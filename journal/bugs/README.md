@@ -13,6 +13,7 @@ B200 to B297 come from outside testing of 65813d0e. B350 to B368 come from indep
 | [B455](B455-owed-message-dies-with-its-gateway.md) | A script's waiting message dies with its gateway | Caused by B439's fix, which stays because that bug was worse |
 | [B456](B456-script-checks-differ.md) | Two checks of scripts differ from Valkey's | Not reached |
 | [B457](B457-stores-pass-the-budget.md) | Commands that store 100,000 long members pass the budget | Not reached |
+| [B458](B458-counting-scripts-use-up-interpreters.md) | Scripts that use `PUBLISH`'s result are slow, and use up the interpreters | Caused by B421's fix, which stays because that bug was worse |
 
 ## Partly fixed
 
@@ -218,7 +219,7 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 
 | What | For |
 |---|---|
-| An independent attempt to break them | B247's reserve, B257, B401, B402, B407, B409, B415, B434, B448, B463, B464, B471, B487; the last part of B222 |
+| An independent attempt to break them | B247's reserve, B255, B257, B401, B402, B407, B409, B410, B415, B434, B448, B452, B453, B460, B461, B463, B464, B471, B487; the last part of B222 |
 | Their own test seen to fail without the fix | Some tests of B200, B201, B209 to B211, B227, B247, B251, B285, B355, B359, B360, B363, B390, B401 and B402; those of B279 and B280 |
 | A test that CI runs | B487, whose cause was undone |
 | A place in the simulator | S55, S57, S75 to S77, S81 to S83, S112 to S117, S136; C22's count of others' holdings; a sabotage of C40 |
