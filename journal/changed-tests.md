@@ -200,3 +200,5 @@ Models that wrote none of these changes judged them, unless a row says otherwise
 | `clone_shares_a_node` | It now forces B410's order of events, and had lost its concurrent writes. The old form is kept as `clone_runs_beside_writes`. |
 | The drills in `rot.rs` and `clones.rs` | **Looser** in their new branches: noise beside an old disk may give `Damaged`, and two thirds of the runs with a first root ignore the heir's result. The clone's worker is now cut off from the originals. |
 | `a_numbered_database_has_no_slots_on_any_way_in` | **Looser:** it greets as redis-py, since nameless clients now get B353's error. |
+| `pipelined_scripts_whose_first_steps…` | **Looser:** it leaves out the worker's waits for a core, even those that its own threads cause. |
+| The drill in `careless.rs` | It lost the long silence that came with B219's second fix, which was undone (B487). |

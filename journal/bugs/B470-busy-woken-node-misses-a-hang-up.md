@@ -8,3 +8,6 @@
 - **Test.** `a_node_that_wakes_to_much_work_runs_no_write_that_has_a_hang_up_behind_it` failed 3 runs of 3 before, and none of 24 on busy cores after.
 - **Cost.** Such a client gets `TRYAGAIN` and a closed connection even if it is still there. Each look makes a system call for each held connection.
 - **Not covered.** A gateway's pauses refuse nothing (S44), so it still goes on after the second. That was not tried.
+
+**Left.** An attempt to break the fix found that old writes still land if the half-closed pipeline begins with requests that write nothing. By reading, `blocked_connections` misses a connection that has run one of those and awaits its next visit.
+No fix was tried. `hang_up_behind_other_requests` is expected to fail.

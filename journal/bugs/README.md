@@ -14,6 +14,8 @@ B200 to B297 come from outside testing of 65813d0e. B350 to B368 come from indep
 | [B456](B456-script-checks-differ.md) | Two checks of scripts differ from Valkey's | Not reached |
 | [B457](B457-stores-pass-the-budget.md) | Commands that store 100,000 long members pass the budget | Not reached |
 | [B458](B458-counting-scripts-use-up-interpreters.md) | Scripts that use `PUBLISH`'s result are slow, and use up the interpreters | Caused by B421's fix, which stays because that bug was worse |
+| [B484](B484-long-unsubscribe-gets-no-reply.md) | A very long `UNSUBSCRIBE` is disconnected | Caused by B481's fix. Not reached |
+| [B488](B488-first-writes-are-refused.md) | On slow disks, a database's first writes are refused | Caused by B463's fix. Not reached |
 
 ## Partly fixed
 
@@ -42,7 +44,7 @@ B200 to B297 come from outside testing of 65813d0e. B350 to B368 come from indep
 | [B442](B442-redis-rs-resends-pipeline.md) | Redis-rs applied a pipeline's writes twice | A `PUBLISH` beside a `MOVED` is repeated, as on Valkey Cluster |
 | [B444](B444-celery-exits-after-outage.md) | A Celery worker exited for good after an outage of 5 s | Not for a worker with a write in flight |
 | [B462](B462-keys-expire-in-mid-script.md) | Keys expired in the middle of a script | `DEL`'s count, beyond 1,024 keys |
-| [B470](B470-busy-woken-node-misses-a-hang-up.md) | A node that woke to much work put an old value back | A gateway still goes on after looking for 1 s (S44) |
+| [B470](B470-busy-woken-node-misses-a-hang-up.md) | A node that woke to much work put an old value back | Not if requests that write nothing come first. A gateway still goes on after looking for 1 s (S44) |
 
 ## Fixed
 

@@ -21,7 +21,9 @@ def case(lab, control):
     time.sleep(1 if control else 9)
     cluster.compute[0].signal(signal.SIGCONT)
     worker.send("bill.delay('last')")
-    wait_for(lambda: "last" in worker.ran.read_text() or "Unrecoverable" in worker.log.read_text(), "it goes on or ends", 90)
+    wait_for(
+        lambda: "last" in worker.ran.read_text() or "Unrecoverable" in worker.log.read_text(), "it goes on or ends", 90
+    )
     errors = [line for line in worker.log.read_text().splitlines() if "Unrecoverable" in line]
     return judge(not errors, errors[0] if errors else "the worker went on")
 

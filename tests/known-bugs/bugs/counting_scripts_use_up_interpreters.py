@@ -25,7 +25,9 @@ def case(lab, control):
         wire.call("PING")
     plain = collections.Counter()
     with Crew() as crew:
-        crew.repeat(lambda: plain.update([bystander.call("EVAL", "return redis.call('set', KEYS[1], 1)", 1, other)]), 0.002)
+        crew.repeat(
+            lambda: plain.update([bystander.call("EVAL", "return redis.call('set', KEYS[1], 1)", 1, other)]), 0.002
+        )
         if "--freeze" in sys.argv:
             far.signal(signal.SIGSTOP)
         began = now()

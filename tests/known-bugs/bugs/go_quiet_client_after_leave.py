@@ -22,7 +22,9 @@ def case(lab, control):
     seed, leaver, _ = cluster.compute
     key = cluster.keys_on(leaver, 1)[0]
     clients = [
-        (kind, Steps(lab, text(cluster.entrance(seed.address)), "cluster")) for kind in ("incr", "pipe", "tx", "watch") for _ in range(6)
+        (kind, Steps(lab, text(cluster.entrance(seed.address)), "cluster"))
+        for kind in ("incr", "pipe", "tx", "watch")
+        for _ in range(6)
     ]
     for kind, client in clients:
         assert client(kind, key, key).startswith("ok")

@@ -21,7 +21,9 @@ def case(lab, control):
     ours, theirs = Connection(cluster.compute[0].any_key, 30), Connection(source, 30)
 
     def follow():
-        tool = cluster.background("import", "--follow", "--from", text(source), "--cluster", text(cluster.compute[0].address))
+        tool = cluster.background(
+            "import", "--follow", "--from", text(source), "--cluster", text(cluster.compute[0].address)
+        )
         check(any("Following" in line for line in tool.stdout), "the import did not follow")
         return tool
 

@@ -51,7 +51,9 @@ def case(lab, control):
         time.sleep(2)
         swaps, sent = count()
         if swaps:
-            raise Bug(f"after {0 if control else joins} joins, {swaps} of {sent} INCRs had run before the one ahead of them")
+            raise Bug(
+                f"after {0 if control else joins} joins, {swaps} of {sent} INCRs had run before the one ahead of them"
+            )
     return f"all {sent} ran in turn"
 
 

@@ -21,7 +21,9 @@ from harness.script import main
 def case(lab, control):
     program, cluster = str(Path(rust_driver()).with_name("redis-rs-steps")), Cluster(lab)
     time.sleep(5)
-    client = lab.spawn(program, text(cluster.entrance(cluster.compute[0].address)), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    client = lab.spawn(
+        program, text(cluster.entrance(cluster.compute[0].address)), stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    )
 
     def failures(step):
         print(step, file=client.stdin, flush=True)

@@ -35,7 +35,9 @@ def case(lab, control):
     lose(1)
     said = restore.communicate(timeout=90)[0]
     counts = pool.read(values)
-    return judge(restore.returncode or counts["right"] == len(values), f"exit {restore.returncode}, {dict(counts)}: {said}")
+    return judge(
+        restore.returncode or counts["right"] == len(values), f"exit {restore.returncode}, {dict(counts)}: {said}"
+    )
 
 
 main(case)

@@ -33,7 +33,9 @@ class Worker:
     def __init__(self, lab, cluster, follows_manual):
         self.folder, self.ran, self.log = lab.folder, lab.folder / "ran", lab.folder / "worker.log"
         address, users = free_address(), lab.folder / "users.acl"
-        users.write_text("user default on nopass ~* &* +@all\nuser celery on >secret unguarded-watch db=1,2 ~* &* +@all -@admin\n")
+        users.write_text(
+            "user default on nopass ~* &* +@all\nuser celery on >secret unguarded-watch db=1,2 ~* &* +@all -@admin\n"
+        )
         nodes = ",".join(text(it.address) for it in cluster.compute)
         cluster.node(["gateway", "--acl-file", str(users), "--cluster", nodes], address).start()
         wait_for(lambda: Connection(address).call("GET", "key") is None, "it serves")

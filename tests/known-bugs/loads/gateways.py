@@ -64,7 +64,10 @@ def counting(lab, fleet, gateways, seconds, may_fail, flags=()):
                 results[key] += [value] * is_write
 
     ports = ",".join(text(gateway.address) for gateway in gateways)
-    with audited(lab, fleet.compute, seconds, "--gateways", ports, "--pause", "10ms", *flags) as has_time, Crew() as crew:
+    with (
+        audited(lab, fleet.compute, seconds, "--gateways", ports, "--pause", "10ms", *flags) as has_time,
+        Crew() as crew,
+    ):
         for gateway in gateways * 3:
             connection, seen = Connection(gateway.address, 20), collections.defaultdict(lambda: (0, None))
             crew.repeat(lambda connection=connection, seen=seen: send(connection, seen))
