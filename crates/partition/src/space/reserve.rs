@@ -282,7 +282,8 @@ mod tests {
             let _loan = claim_reserved(&space, member, raised.total - raised.bundle + 1).await.unwrap();
             space.record_demand(member, 0, 2 * demand).await.unwrap();
             assert!(!admits_delete().await);
-            assert_eq!(space.bundle(member), raised.bundle);
+            assert_eq!(space.quota(member).bundle, raised.bundle);
+            assert_eq!(space.bundle(member), raised.bundle - 1);
 
             space.record_demand(member, 0, 0).await.unwrap();
             assert!(admits_delete().await);
