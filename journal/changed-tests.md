@@ -202,4 +202,3 @@ Models that wrote none of these changes judged them, unless a row says otherwise
 | `a_numbered_database_has_no_slots_on_any_way_in` | **Looser:** it greets as redis-py, since nameless clients now get B353's error. |
 | `pipelined_scripts_whose_first_steps…` | **Looser:** it leaves out the worker's waits for a core, even those that its own threads cause. |
 | The drill in `careless.rs` | It lost the long silence that came with B219's second fix, which was undone (B487). |
-| `deletes_leave_room_for_a_demand…` | As strict. `bundle` now leaves out loans (C48), so the test asks the quota for the old figure, and checks both. |

@@ -14,16 +14,7 @@
 
 **Cost.** In a full pool, a pop from a small collection writes a leaf.
 
-## Room for deletes alone
+**Left.** No part of the reserve is for deletes alone. So the slack of many large removals could still use it up, and a pool that 65813d0e has wedged needs two new memory nodes.
 
-The slack of large removals could still use up the reserve, and a pool that 65813d0e had wedged stayed so.
-
-**Fix (C48, S129).** A batch of plain deletes that has waited 200 ms may go below the usual floor, and cycles then take fewer survivors. After any other removal has found no room, plain deletes get a batch of their own.
-
-**What failed.** `experiments/reserve-for-deletes.patch` let every partition go lower, and failed seeds that had a memory node down. Now only a partition whose index is on sound members may, since no other's cycle repays what it takes.
-
-**Tests.** The drill `overdrawn-reserve`, which catches the sabotage `C48`. It also takes `S10.return` over from `many-small-deletes`, which missed that in 175 seeds even before this fix. `a_pool_can_be_emptied_once_shrinking_has_taken_all_that_it_may` takes 11 s, and did not end in 45 s with either rule off. `wedged_pool_stays_full` has a pool that 65813d0e wedged.
-
-**Cost.** Those deletes take 200 ms longer.
-
-**Left.** If such a pool also has a memory node down, a `DEL` in a partition that used that node is refused until other partitions' deletes have freed room. `FLUSHALL` works. `wedged_pool_stays_full --down` shows it.
+`experiments/reserve-for-deletes.patch` gives shrinking a higher floor and deletes a lower one. With it, pools that 65813d0e had wedged took 100 `DEL`s and a flush, in three runs of three.
+But its own drill failed 7 seeds of 53, and `many-small-deletes` 3 of 92. The two that were replayed had a memory node down.

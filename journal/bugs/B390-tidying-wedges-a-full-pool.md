@@ -7,5 +7,3 @@
 **Cause.** Tidying did unasked what pops did in [B247](B247-removals-wedge-a-full-pool.md). And the search of every segment, which a full pool starts, also read a link of the log that has no copies.
 
 **Fix and cost** are those of B247, whose tests cover the first cause. The search now skips such a link.
-
-**Tests.** `tidying_gives_no_pages_to_a_hash_that_is_whole_in_its_head`, and that of B394.

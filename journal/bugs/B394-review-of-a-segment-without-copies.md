@@ -4,5 +4,5 @@
 - **Showed as** an index out of bounds in `by_drawbacks`, soon after a restart.
 - **Cause.** In a full pool every link of the log became due for a review, also a first one that has no copies.
 - **Fix.** A segment without copies is never due.
-- **Test.** `the_search_of_a_full_pool_for_expired_fields_skips_a_link_that_has_no_copies`, which has that panic without the fix.
+- **Test.** `capacity::one_partition_alone_goes_beyond…` in `tenure-store` failed 2 times of 13 without it. No test shows it every time.
 - **Cost.** None.

@@ -4,5 +4,5 @@
 - **Showed as** `TRYAGAIN` for up to 304 of 400 deletes through a gateway, each behind a read of 20 KB, with no fault.
 - **Cause.** A write's receipt holds the replies of the reads that it carries, and those borrowed from the reserve.
 - **Fix.** S112: in a tight pool, a write with over 2 KiB of them is sent again alone.
-- **Test.** `in_a_full_pool_a_delete_that_carries_the_replies_of_reads_is_sent_back_to_come_alone`, which fails without the fix, and `reads_ahead_fail_deletes` in tests/known-bugs.
+- **Test.** `reads_ahead_fail_deletes` in tests/known-bugs.
 - **Cost.** One more round trip for such a write.

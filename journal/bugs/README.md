@@ -8,6 +8,8 @@ B200 to B297 come from outside testing of 65813d0e. B350 to B368 come from indep
 | Bug | What happens | State |
 |---|---|---|
 | [B275](B275-functions-wait-for-another-node.md) | One node's failure delays or fails `FCALL` on every key | Designed, not built: it needs a new level |
+| [B401](B401-reading-scripts-write-receipts.md) | Scripts with long replies that only read make a small pool answer `OOM` | Tried and undone |
+| [B402](B402-long-replies-take-the-reserve.md) | In a full pool, writes with long replies stall others' deletes | Tried and failed |
 | [B403](B403-full-pool-refuses-large-getdel.md) | A full pool refuses `GETDEL` of 4 MB through a gateway | Not reached |
 | [B408](B408-repair-refuses-puts.md) | A small pool within the sizing rule answers `OOM` during a repair | Not reached |
 | [B455](B455-owed-message-dies-with-its-gateway.md) | A script's waiting message dies with its gateway | Caused by B439's fix, which stays because that bug was worse |
@@ -27,7 +29,7 @@ B200 to B297 come from outside testing of 65813d0e. B350 to B368 come from indep
 | [B219](B219-leave-applies-twice.md) | A planned leave, or a gateway's clean stop, makes default ioredis apply writes twice | Not for a client that stands still for over 3 s |
 | [B224](B224-time-repeats-in-scripts.md) | `TIME` has only milliseconds, so a sliding-window limiter of 100 admits over 1,200 | Not after an owner whose time was over a second ahead |
 | [B235](B235-celery-runs-twice.md) | Celery runs tasks twice when any node dies, despite the manual's remedy | The manual's recipe is right now. A worker that gossips still does it |
-| [B247](B247-removals-wedge-a-full-pool.md) | Pops, or mere reads, leave a full pool stuck for good: `DEL` and `FLUSHALL` fail | With the reserve used up and a memory node down, `DEL` fails in that node's partitions |
+| [B247](B247-removals-wedge-a-full-pool.md) | Pops, or mere reads, leave a full pool stuck for good: `DEL` and `FLUSHALL` fail | The cause is fixed. A reserve for deletes, and recovery of a wedged pool, [were tried and failed](../../experiments/reserve-for-deletes.patch). [A second try](../../experiments/overdraft-for-deletes.patch), which covers B401 and B402 too, failed in the simulator |
 | [B263](B263-bullmq-cannot-finish-jobs.md) | BullMQ can finish no job once `removeOnComplete` meets a backlog | Not beyond 130,000 jobs |
 | [B264](B264-short-trim-refused.md) | A capped stream refuses every `XADD`, and a short trim fails where a longer one works | Not for a trim that fits in no way |
 | [B266](B266-group-cannot-be-destroyed.md) | A group with 600,000 pending entries cannot be destroyed | `DELCONSUMER` still has a limit |
@@ -37,7 +39,6 @@ B200 to B297 come from outside testing of 65813d0e. B350 to B368 come from indep
 | [B330](B330-damaged-receipt-runs-twice.md) | A damaged sheet of receipts lets a write run twice | Not if the sender's time is two minutes ahead, and its repeat as late |
 | [B351](B351-sharded-messages-twice.md) | Ioredis gets sharded messages twice after a join | Not for relayed slots, or node-redis's `SUNSUBSCRIBE` |
 | [B357](B357-a-replaced-export-overwrites.md) | An export that wakes overwrites a standby in use | Not for libraries that go to a cluster of 65813d0e |
-| [B401](B401-reading-scripts-write-receipts.md) | Scripts with long replies that only read make a small pool answer `OOM` | Such a script can get `UNKNOWN` there |
 | [B406](B406-tests-assume-a-quick-machine.md) | Tests that assumed a quick machine | Three tests fail when a starved node is replaced. Five other failures did not repeat |
 | [B423](B423-waiter-of-two-keys-passes.md) | A client that waits for two keys passes an earlier one | Not if a push comes during its try |
 | [B439](B439-saved-script-loses-reply.md) | Another key's refusal destroyed a saved script's reply | Not once 32 MiB of messages wait |
@@ -173,7 +174,6 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B398](B398-import-cuts-a-growing-list.md) | An import cuts a list that grows |
 | [B399](B399-two-disks-lack-one-segment.md) | A test of an old and an empty disk failed on starved cores |
 | [B400](B400-woken-node-expires-late.md) | A node whose clocks stood still serves keys a little past their deadlines |
-| [B402](B402-long-replies-take-the-reserve.md) | In a full pool, writes with long replies stall others' deletes |
 | [B404](B404-carried-reads-fail-deletes.md) | In a full pool, deletes failed behind pipelined reads |
 | [B405](B405-import-reads-huge-ranges.md) | An import held 4,096 members at once, however long |
 | [B407](B407-acl-file-leaves-default-open.md) | An ACL file without `default` leaves loopback open |
@@ -221,9 +221,9 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 
 | What | For |
 |---|---|
-| An independent attempt to break them | B247's reserve, B255, B257, B401, B402, B407, B409, B410, B415, B434, B448, B452, B453, B460, B461, B463, B464, B471, B487; the last part of B222 |
-| Their own test seen to fail without the fix | Some tests of B200, B201, B209 to B211, B227, B247, B251, B285, B355, B359, B360, B363, B390, B401 and B402; those of B279 and B280 |
-| A test that CI runs | B487, whose cause was undone |
+| An independent attempt to break them | B255, B257, B407, B409, B410, B415, B434, B448, B452, B453, B460, B461, B463, B464, B471, B487; the last part of B222 |
+| Their own test seen to fail without the fix | Some tests of B200, B201, B209 to B211, B227, B247, B251, B285, B355, B359, B360 and B363; those of B279 and B280 |
+| A test that CI runs | B390, B394, B404; B487, whose cause was undone |
 | A place in the simulator | S55, S57, S75 to S77, S81 to S83, S112 to S117, S136; C22's count of others' holdings; a sabotage of C40 |
 | A test that kills the server at each point of a watch | The libraries that S70 allows |
 

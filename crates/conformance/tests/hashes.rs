@@ -1,7 +1,5 @@
 //! Hashes as time passes, and as they outgrow their first form.
 
-use tenure_collections::Shape;
-use tenure_collections::testing::MemoryPages;
 use tenure_conformance::{Model, Server};
 use tenure_resp::{Protocol, Value};
 
@@ -144,19 +142,6 @@ fn fields_that_are_gone_are_neither_loaded_nor_kept() {
     assert!(values(&model).len() > 1000 && !values(&model).contains(&true));
     while model.tidy("h") {}
     assert_eq!((values(&model).len(), text(&mut model, "HGETALL h")), (0, "b 1 a 2".into()));
-}
-
-/// T15. A full pool could never repay the room of those.
-#[test]
-fn tidying_gives_no_pages_to_a_hash_that_is_whole_in_its_head() {
-    let (mut model, value) = (model_at(1000), "v".repeat(170));
-    model.pages = MemoryPages::new(Shape::STANDARD);
-    model.say("HSETEX h PX 500 FIELDS 1 token 1");
-    model.say(&(0..38).fold("HSET h".into(), |command: String, field| format!("{command} {field} {value}")));
-    assert_eq!(model.pages.stored.len(), 0);
-    model.now_ms = 100_000;
-    assert!(model.tidy("h"));
-    assert_eq!((model.pages.stored.len(), text(&mut model, "HLEN h")), (0, "38".into()));
 }
 
 #[test]

@@ -119,7 +119,6 @@ const SABOTAGES: &[&str] = &[
     "S40.gap",
     "S40.heir",
     "T10",
-    "C48",
     "T11",
     "T13",
     "S30.count",

@@ -24,8 +24,6 @@ pub(crate) struct Batch<O> {
     /// S10: one of its jobs stored more than it removed.
     pub has_puts: bool,
     pub has_pages: bool,
-    /// S130: it makes the first try to annex the reply of a write that changed nothing.
-    pub has_idle_reply: bool,
     /// Set if a write counts its deadline from the time.
     pub origin: Option<Origin>,
     pub jobs: Vec<Job<O>>,
@@ -51,7 +49,6 @@ impl<O> Default for Batch<O> {
             bytes: 0,
             has_puts: false,
             has_pages: false,
-            has_idle_reply: false,
             origin: None,
             jobs: Vec::new(),
             charges: Vec::new(),
@@ -172,7 +169,7 @@ impl<O: Operation> Batch<O> {
     pub fn forget_writes(&mut self) {
         Rc::get_mut(&mut self.writes).expect("its append has ended").clear();
         self.positions.clear();
-        (self.bytes, self.has_puts, self.has_pages, self.has_idle_reply) = (0, false, false, false);
+        (self.bytes, self.has_puts, self.has_pages) = (0, false, false);
         self.origin = None;
         self.charges.clear();
         self.expired.clear();

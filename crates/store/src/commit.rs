@@ -3,7 +3,6 @@
 use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures_util::future::select;
 use tenure_host::{hooks, spawn};
@@ -21,8 +20,6 @@ use crate::{Operation, Outcome, Refusal};
 const WORK_OF_A_WRITE: usize = 3;
 /// A worker with more partitions committing than this is behind with its writes, and gains more from fuller batches.
 const MOST_COMMITS_TO_OVERLAP: usize = 24;
-/// S130: the room that it waits for may be that of earlier replies, whose tombstones wait with it.
-const PATIENCE_FOR_IDLE_REPLY: Duration = Duration::from_millis(100);
 
 impl<O: Operation> Ownership<O> {
     /// The task runs after the others that are ready, so the batch holds all that this turn brought.
@@ -54,7 +51,9 @@ impl<O: Operation> Ownership<O> {
         self.admit_crowded_out(partition);
         let appended =
             select(pin!(self.append(partition)), pin!(self.send_followers(partition))).await.factor_first().0;
-        self.note_append(&appended);
+        if has_puts {
+            self.note_puts(&appended);
+        }
         let has_failed = appended.is_err();
         match appended {
             Ok(()) => self.acknowledge(partition),
@@ -87,9 +86,7 @@ impl<O: Operation> Ownership<O> {
 
     async fn append(&self, partition: &Rc<Partition>) -> Result<(), Error> {
         let (writes, has_puts) = self.clear(partition, 0).await?;
-        let is_hurried = self.queues.borrow().flying.batches[0].batch.has_idle_reply;
-        let patience = if is_hurried { PATIENCE_FOR_IDLE_REPLY } else { self.patience_left() };
-        partition.append_as(has_puts, &writes, patience, |write| self.note_committed(write)).await
+        partition.append_as(has_puts, &writes, self.patience_left(), |write| self.note_committed(write)).await
     }
 
     #[inline]
@@ -130,10 +127,8 @@ impl<O: Operation> Ownership<O> {
     /// Closes the staged batch, and returns whether it has anything to write.
     fn launch(&self) -> bool {
         let queues = &mut *self.queues.borrow_mut();
-        // S112: the put may be a reply.
-        let has_puts = queues.staged.has_puts
-            && (queues.staged.writes.iter().any(|write| write.value.is_some())
-                || queues.receipts.ledger().is_some_and(|ledger| ledger.has_reply_to_annex()));
+        let has_puts =
+            queues.staged.has_puts && queues.staged.writes.iter().any(|write| write.value.is_some());
         self.stage_feed(queues);
         let other_writes = queues.staged.writes.len();
         if !self.stage_receipts(queues) {

@@ -35,18 +35,11 @@ pub(crate) struct Flight<O> {
     filter: Filter,
     /// An empty one, whose memory the next can use.
     pub spare: Batch<O>,
-    /// S129: the bar on puts holds for all but plain deletes.
-    pub is_deletes_turn: bool,
 }
 
 impl<O> Default for Flight<O> {
     fn default() -> Self {
-        Flight {
-            batches: VecDeque::new(),
-            filter: Filter::default(),
-            spare: Batch::default(),
-            is_deletes_turn: false,
-        }
+        Flight { batches: VecDeque::new(), filter: Filter::default(), spare: Batch::default() }
     }
 }
 

@@ -423,9 +423,7 @@ impl<O: Operation> Ownership<O> {
                 self.delay(partition, queues, position, Delay::Costly);
                 continue;
             }
-            let must_yield = executed.is_some_and(|it| it.writes() && queues.must_yield(job, &it.changes));
-            if must_yield || executed.is_none_or(Executed::writes) && queues.has_no_room_for(job) {
-                queues.lines.waiting[position].job.puts |= must_yield;
+            if executed.is_none_or(Executed::writes) && queues.has_no_room_for(job) {
                 queues.lines.leave_out_values(position, CHEAP_BYTES);
                 queues.lines.crowded_out.push_back(line);
                 continue;

@@ -3,61 +3,41 @@
 //! Tombstones may use the reserve, but not in a batch that has a put. So in a shortage the two take turns: while a batch
 //! of puts is in flight, and for a moment after one has failed, further puts are *barred*. They stand in their keys'
 //! lines, so only work on other keys passes them, and the next batch has only tombstones.
-//!
-//! S129: values that shrink and long replies may take less of the reserve than plain deletes. So once they have failed, they are
-//! barred too.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use tenure_host::{hooks, now, sleep};
-use tenure_partition::{Error, Partition, Write};
+use tenure_partition::{Error, Partition};
 
-use crate::flight::Flying;
 use crate::holding::UNSENT_PATIENCE;
 use crate::job::Job;
-use crate::keys::Change;
-use crate::ownership::{Finished, Ownership, Queues};
-use crate::staging::has_put;
+use crate::ownership::{Finished, Ownership};
 use crate::{Access, Operation, Outcome};
 
 /// Puts that take more ticks than this in a tight pool count as having waited for room.
 const SLOW_PUTS: u32 = 3;
 /// How long puts stay barred for the jobs that a failed batch has undone to load their keys again.
 const RELOADING_PATIENCE: Duration = Duration::from_millis(300);
-const PLAIN_REPLY_BYTES: usize = 1 << 10;
-
-impl<O: Operation> Queues<O> {
-    /// S129: whether a job that has made these changes must let plain deletes go first.
-    #[inline]
-    pub fn must_yield(&self, job: &Job<O>, changes: &[Change]) -> bool {
-        let has_long_reply = || job.work.reply().is_some_and(|reply| reply.len() > PLAIN_REPLY_BYTES);
-        self.flying.is_deletes_turn && (has_put(changes) || job.has_sender && has_long_reply())
-    }
-}
 
 impl<O: Operation> Ownership<O> {
     pub fn is_short_of_room(&self) -> bool {
         self.shared.shortage_tick.get().is_some_and(|then| self.ticks_since(then) <= UNSENT_PATIENCE)
     }
 
-    /// For a batch whose append has just ended.
-    pub fn note_append(&self, appended: &Result<(), Error>) {
+    /// For a batch of puts whose append has just ended.
+    pub fn note_puts(&self, appended: &Result<(), Error>) {
         let queues = &mut *self.queues.borrow_mut();
         let is_slow = |job: &Job<O>| self.ticks_since(job.submitted_tick) > SLOW_PUTS;
         let has_failed = appended.as_ref().is_err_and(Error::is_lack_of_room);
-        let Flying { batch, has_puts, .. } = &queues.flying.batches[0];
         if has_failed
             || appended.is_ok()
-                && *has_puts
                 && queues.flying.oldest_job().is_some_and(is_slow)
                 && self.shared.site.is_tight()
         {
             self.shared.shortage_tick.set(Some(self.shared.tick.get()));
         }
-        let is_clients = |write: &Write| write.value.is_some() && !write.hash.is_hidden;
-        queues.flying.is_deletes_turn = has_failed && !(*has_puts && batch.writes.iter().any(is_clients));
         queues.bars_puts |= has_failed;
     }
 
@@ -70,7 +50,6 @@ impl<O: Operation> Ownership<O> {
         }
         self.refuse_overdue_puts();
         self.queues.borrow_mut().bars_puts = false;
-        self.queues.borrow_mut().flying.is_deletes_turn = false;
         if self.queues.borrow().staged.jobs.is_empty() {
             self.admit_crowded_out(partition);
         }

@@ -50,7 +50,7 @@ impl<O: Operation> Ownership<O> {
         (changes, pages): (&mut [Change], PageWork),
         effects: Effects,
     ) -> Result<bool, Delay> {
-        if queues.bars_puts && effects.puts || queues.must_yield(job, changes) {
+        if queues.bars_puts && effects.puts {
             job.puts = true;
             return Err(Delay::Barred);
         }

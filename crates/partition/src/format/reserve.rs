@@ -51,17 +51,6 @@ impl Quota {
         Quota { survivors, bundle: survivors + index, total, most }
     }
 
-    /// What a log's usual loan must leave: a whole bundle, for the cycle that turns deletes into free space. T10: and room
-    /// for its checkpoint to grow, as each borrowed segment that stays lengthens the manifest.
-    pub fn floor(self) -> usize {
-        self.bundle + self.survivors / 2
-    }
-
-    /// C48: what an overdraft must leave. A cycle can do with half of its survivors.
-    pub fn lowest_floor(self) -> usize {
-        self.bundle - self.survivors / 2
-    }
-
     /// The largest index that the list can name room for twice.
     pub fn greatest_demand(self) -> usize {
         (self.most - BESIDE_DEMANDS) / 2

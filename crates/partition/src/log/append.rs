@@ -126,7 +126,7 @@ impl Partition {
         {
             let log = &mut *self.log.borrow_mut();
             (log.is_appending, log.was_quiet) = (false, false);
-            log.spares.truncate(if log.is_overdrawn { 0 } else { 1 });
+            log.spares.truncate(1);
         }
         assert!(
             !attempt.is_in_doubt || matches!(saved, Ok(_) | Err(Error::InDoubt)),
@@ -177,13 +177,9 @@ impl Partition {
             return Box::pin(self.try_append(writes, attempt)).await;
         }
         // S10: frees repay the reserve first, so a free segment shows that puts take nothing from it.
-        // C48: likewise, a usual loan shows that an overdraft has been made up for.
-        let may_overdraw = || attempt.purpose == Purpose::Relief && self.may_overdraw(writes);
-        let needs_proof = is_puts && self.borrowed_log_segment().is_some()
-            || self.log.borrow().is_overdrawn && !may_overdraw();
-        let wanted = needed.max(needs_proof.into());
+        let wanted = needed.max((is_puts && self.borrowed_log_segment().is_some()).into());
         if self.log.borrow().spares.len() < wanted || is_puts && self.tail_is_at_limit() {
-            Box::pin(self.make_room(wanted, attempt, may_overdraw())).await?;
+            Box::pin(self.make_room(wanted, attempt.purpose, attempt.deadline)).await?;
             self.close_run_if_unfit();
             if self.log.borrow().spares.len() < needed || self.open_cursor().is_some() != open.is_some() {
                 return Ok(None);
@@ -339,8 +335,7 @@ impl Partition {
     }
 
     /// Claims until `needed` spares are on one pair.
-    async fn make_room(&self, needed: usize, attempt: &Attempt, may_overdraw: bool) -> Result<(), Error> {
-        let &Attempt { purpose, deadline, .. } = attempt;
+    async fn make_room(&self, needed: usize, purpose: Purpose, deadline: Instant) -> Result<(), Error> {
         // S10: a takeover must stay quick, so puts wait rather than outrun the checkpoints.
         while purpose == Purpose::Puts && self.tail_is_at_limit() {
             hooks::probe("log: puts were throttled by the tail's length");
@@ -357,7 +352,7 @@ impl Partition {
             }
             // Only puts gather theirs bit by bit, and notice when that leads nowhere.
             let count = if purpose == Purpose::Puts { missing } else { needed };
-            let claimed = self.claim_for_batch((purpose, may_overdraw), count, deadline).await?;
+            let claimed = space.claim_for_log(self.claimant(), purpose, count, deadline).await?;
             let spares = &mut self.log.borrow_mut().spares;
             spares.retain(|spare| spare.cursor().shares_boots_with(claimed[0].cursor()));
             spares.extend(claimed);

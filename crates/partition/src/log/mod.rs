@@ -7,7 +7,6 @@ mod append;
 mod encode;
 mod layout;
 mod lone;
-mod overdraft;
 mod overlap;
 mod remains;
 mod replay;
@@ -116,8 +115,6 @@ pub(crate) struct Log {
     listings: Vec<Listing>,
     /// S10: the open segment has had batches, and none with puts.
     has_only_relief: bool,
-    /// C48: the last segments that a batch waited for were an overdraft.
-    is_overdrawn: bool,
     /// Records since the replay point, live or not: what a successor would inherit.
     pub records: usize,
     /// Claimed, empty, and not yet named by any link. All are on one pair.
@@ -139,7 +136,6 @@ impl Log {
         let is_relief = |listing: &Listing| listing.is_tombstone() || listing.tally() != Tally::Visible;
         Log {
             has_only_relief: !listings.is_empty() && listings.iter().all(is_relief),
-            is_overdrawn: false,
             chain: replay.chain.clone(),
             end: replay.position,
             cursor,

@@ -95,7 +95,6 @@ impl Partition {
             && !steps.iter().any(|step| step.opens_segment)
             && self.authority.may_send()
             && self.open_cursor().is_some_and(|cursor| !self.is_unfit(cursor))
-            && !self.log.borrow().is_overdrawn
             && (!has_puts || has_room_for_puts());
         let Some(links) = segments.live_links(end, Lane::Request).filter(|_| may_follow) else {
             return false;

@@ -49,7 +49,7 @@ impl Demand {
 
 impl Partition {
     /// The segments that the next checkpoint may take once `records` more are logged.
-    pub(crate) fn index_segments(&self, records: usize) -> usize {
+    fn index_segments(&self, records: usize) -> usize {
         let checkpoint = &self.index.borrow().checkpoint;
         let bytes = checkpoint.page_bytes() * 17 / 16
             + checkpoint.directory_bytes()

@@ -41,10 +41,8 @@ impl Space {
         Quota { total, ..usual.with_demand(knowledge.met_demand.get()) }
     }
 
-    /// What a cycle can count on. C48: deletes may have taken some.
     pub fn bundle(&self, member: MemberId) -> usize {
-        let (quota, listed) = (self.quota(member), self.knowledge(member).listed.get());
-        listed.unwrap_or(usize::MAX).clamp(quota.lowest_floor(), quota.bundle)
+        self.quota(member).bundle
     }
 
     /// Of many changes that race for a list only one wins, so a worker makes its own one at a time.
@@ -215,7 +213,6 @@ impl Space {
         let bytes =
             pool.read(member, Lane::Request, pool.reserve_address(member), RESERVE_BYTES).await.ok()?;
         let list = ReserveList::read(pool, &bytes, member);
-        self.knowledge(member).listed.set(Some(list.indices.len()));
         self.knowledge(member).demand.set(list.greatest_demand());
         self.knowledge(member).met_demand.set(list.met_demand());
         // An earlier owner may have left a demand that is no longer needed.
@@ -282,8 +279,7 @@ mod tests {
             let _loan = claim_reserved(&space, member, raised.total - raised.bundle + 1).await.unwrap();
             space.record_demand(member, 0, 2 * demand).await.unwrap();
             assert!(!admits_delete().await);
-            assert_eq!(space.quota(member).bundle, raised.bundle);
-            assert_eq!(space.bundle(member), raised.bundle - 1);
+            assert_eq!(space.bundle(member), raised.bundle);
 
             space.record_demand(member, 0, 0).await.unwrap();
             assert!(admits_delete().await);

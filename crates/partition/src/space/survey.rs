@@ -47,8 +47,6 @@ pub(super) struct Knowledge {
     pub demand: Cell<usize>,
     /// As much of that as the list has been full for.
     pub met_demand: Cell<usize>,
-    /// The length of that list.
-    pub listed: Cell<Option<usize>>,
     /// Headers that the patrol still has to read.
     owed: Cell<u32>,
     owed_for_claims: Cell<u32>,

@@ -230,23 +230,14 @@ impl Space {
         let began = now();
         let claimed = match purpose {
             Purpose::Puts => self.claim_for_puts(claimant, count, deadline).await,
-            Purpose::Relief => self.claim_all(claimant, count, deadline, Quota::floor).await,
+            // A whole bundle is left, for the cycle that turns deletes into free space. T10: so is room for its
+            // checkpoint to grow, as each borrowed segment that stays lengthens the manifest.
+            Purpose::Relief => {
+                self.claim_all(claimant, count, deadline, |quota| quota.bundle + quota.survivors / 2).await
+            }
             Purpose::Settling => self.claim_all(claimant, count, deadline, |_| usize::MAX).await,
         };
         self.segments.counters.time_awaiting_room.update(|total| total + began.elapsed());
-        claimed.map_err(|error| self.explain(claimant.partition, error))
-    }
-
-    /// C48: as [`Purpose::Relief`], but leaves only what a small cycle needs, with an index of so many segments.
-    pub async fn overdraw(
-        self: &Rc<Self>,
-        claimant: Claimant,
-        count: usize,
-        index_segments: usize,
-        deadline: Instant,
-    ) -> Result<Vec<Claimed>, Error> {
-        let leave = |quota: Quota| (index_segments + 2).clamp(quota.lowest_floor(), quota.floor());
-        let claimed = self.claim_all(claimant, count, deadline, leave).await;
         claimed.map_err(|error| self.explain(claimant.partition, error))
     }
 
@@ -262,7 +253,7 @@ impl Space {
         claimant: Claimant,
         count: usize,
         deadline: Instant,
-        leave: impl Fn(Quota) -> usize,
+        leave: fn(Quota) -> usize,
     ) -> Result<Vec<Claimed>, Error> {
         let began = now();
         loop {

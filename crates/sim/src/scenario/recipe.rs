@@ -315,7 +315,7 @@ impl Recipe {
             "S9.bound" => Recipe::Drill(Drill::CutFrees),
             "S10" => Recipe::FullPool,
             "S10.index" => Recipe::Drill(Drill::LargeIndex),
-            "S10.return" | "C48" => Recipe::Drill(Drill::OverdrawnReserve),
+            "S10.return" => Recipe::Drill(Drill::ManySmallDeletes),
             "S17" | "S17.count" | "S17.listed" => Recipe::Drill(Drill::SharedNames),
             "S18" | "S18.floor" | "S18.loose" | "S18.undone" => Recipe::Drill(Drill::Repeats),
             "S20" | "S22" => Recipe::Drill(Drill::GivenUpWrites),

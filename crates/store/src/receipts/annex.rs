@@ -93,10 +93,6 @@ impl Annex {
         self.entries.len()
     }
 
-    pub fn has_unsent(&self) -> bool {
-        self.entries.values().any(|entry| !entry.has_left)
-    }
-
     pub fn is_crowded(&self) -> bool {
         self.entries.len() > PARTS / 8
     }

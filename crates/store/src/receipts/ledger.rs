@@ -186,14 +186,6 @@ impl Ledger {
         HEAD_BYTES + reply_bytes <= self.half_sheet_bytes
     }
 
-    pub fn has_annexed_replies(&self) -> bool {
-        self.annex.replies() > 0
-    }
-
-    pub fn has_reply_to_annex(&self) -> bool {
-        self.annex.has_unsent()
-    }
-
     pub fn can_annex(&self, reply_bytes: usize) -> bool {
         self.annex.room_for(reply_bytes).is_some()
     }

@@ -92,12 +92,7 @@ impl<O: Operation> Store<O> {
     /// For each round of upkeep.
     pub(crate) fn prune_receipts(&self) {
         let shared = &self.0.shared;
-        let has_annex = |ownership: &Rc<Ownership<O>>| {
-            ownership.queues.borrow_mut().receipts.ledger().is_some_and(|it| it.has_annexed_replies())
-        };
-        // Puts would call the pool full before the next usual round gave them the room of acknowledged replies.
-        let is_urgent = || shared.site.is_tight() && self.ownerships().iter().any(has_annex);
-        if !shared.tick.get().is_multiple_of(TICKS_BETWEEN_PRUNINGS) && !is_urgent() {
+        if !shared.tick.get().is_multiple_of(TICKS_BETWEEN_PRUNINGS) {
             return;
         }
         let bytes_of =
@@ -225,8 +220,7 @@ impl<O: Operation> Ownership<O> {
             (None, Some(_)) if !job.has_staged && self.shared.site.is_tight() => Receipt::Forgotten,
             (None, Some(reply)) => {
                 // S10: one that changed nothing frees nothing, and gets none of the reserve.
-                let is_idle = dependency != Dependency::Staged;
-                let is_worth_it = !is_idle || !self.shared.site.is_tight() && !self.is_short_of_room();
+                let is_worth_it = dependency == Dependency::Staged || !self.shared.site.is_tight();
                 let bytes = reply.len();
                 if is_worth_it
                     && !hooks::sabotaged("S54")
@@ -234,7 +228,6 @@ impl<O: Operation> Ownership<O> {
                 {
                     ledger.issue(&sending, receipt, Dependency::Staged);
                     queues.staged.bytes += bytes;
-                    queues.staged.has_idle_reply |= is_idle && !job.was_undone;
                     return Dependency::Staged;
                 }
                 Receipt::Forgotten

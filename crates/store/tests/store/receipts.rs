@@ -38,23 +38,6 @@ fn swap(
     })
 }
 
-async fn delete_with_reply(worker: &Worker, key: u32, reply: Vec<u8>) -> Result<Values, Outcome> {
-    worker.sending.set(Some(sending(1, key.into())));
-    let delete = worker.run(&[key], Access::Update, move |keys| {
-        keys.delete(0);
-        vec![Some(reply.clone())]
-    });
-    delete.await
-}
-
-/// With the keys from 2 on.
-async fn fill(worker: &Worker) {
-    let mut key = 2;
-    while worker.set(key, Some(vec![7; 20_000])).await != Err(Outcome::Refused(Refusal::Full)) {
-        key += 1;
-    }
-}
-
 fn found(value: &[u8]) -> Result<Values, Outcome> {
     Ok(vec![Some(value.to_vec())])
 }
@@ -91,54 +74,19 @@ fn a_full_pool_saves_a_long_reply_only_for_a_write_that_frees_as_much() {
         let (owner, long) = (rig.owner(0, 0).await, || vec![7; 70_000]);
         owner.set(0, Some(vec![1])).await.unwrap();
         owner.set(1, Some(long())).await.unwrap();
-        fill(&owner).await;
-        assert!(delete_with_reply(&owner, 0, long()).await == Err(Outcome::Refused(Refusal::Full)));
-        assert!(delete_with_reply(&owner, 1, long()).await == found(&long()));
-    });
-}
-
-#[test]
-fn a_long_reply_gets_none_of_the_reserve_from_an_owner_that_has_yet_to_find_the_pool_full() {
-    with_pool(600, 4, async |rig| {
-        let owner = rig.owner(0, 0).await;
-        owner.set(0, Some(vec![1])).await.unwrap();
-        fill(&owner).await;
-        let heir = rig.owner(1, 0).await;
-        // Its search for a segment shows it that the pool is tight.
-        let shrink = heir.run(&[2], Access::Overwrite, |keys| {
-            keys.shrink(0, 0, None, vec![7; 19_000].into());
-            Vec::new()
-        });
-        shrink.await.unwrap();
-        assert!(delete_with_reply(&heir, 0, vec![7; 130_000]).await.is_err());
-        assert_eq!(heir.get(0).await, found(&[1]));
-    });
-}
-
-#[test]
-fn in_a_full_pool_a_delete_that_carries_the_replies_of_reads_is_sent_back_to_come_alone() {
-    with_pool(200, 1, async |rig| {
-        let owner = rig.owner(0, 0).await;
-        owner.set(0, Some(vec![1])).await.unwrap();
-        fill(&owner).await;
-        owner.reply_if_refused.set(Some(b"alone"));
-        assert!(delete_with_reply(&owner, 0, vec![7; 20_000]).await == found(b"alone"));
-        assert_eq!(swap(&owner, sending(1, 1), 0, None).await, found(&[1]));
-    });
-}
-
-/// S130. A batch would otherwise wait a second. A busy machine can delay an owner as long, so several try.
-#[test]
-fn a_batch_does_not_wait_for_room_for_the_reply_of_a_write_that_changed_nothing() {
-    with_pool(100, 1, async |rig| {
-        let (long, mut waits) = (|| vec![7; 2 << 20], Vec::new());
-        for cell in 0..3 {
-            let owner = rig.owner(cell, 0).await;
-            owner.sending.set(Some(sending(1, cell.into())));
-            assert!(owner.run(&[0], Access::Update, move |_| vec![Some(long())]).await == found(&long()));
-            waits.push(owner.store.stats().room_wait_microseconds);
+        let mut key = 2;
+        while owner.set(key, Some(vec![7; 20_000])).await != Err(Outcome::Refused(Refusal::Full)) {
+            key += 1;
         }
-        assert!(waits.iter().any(|&wait| wait < 900_000), "{waits:?}");
+        let delete = |key: u32| {
+            owner.sending.set(Some(sending(1, key.into())));
+            owner.run(&[key], Access::Update, move |keys| {
+                keys.delete(0);
+                vec![Some(long())]
+            })
+        };
+        assert!(delete(0).await == Err(Outcome::Refused(Refusal::Full)));
+        assert!(delete(1).await == found(&long()));
     });
 }
 

@@ -22,7 +22,6 @@ pub struct Step {
     access: Access,
     session: u64,
     sending: Option<Sending>,
-    reply_if_refused: Option<&'static [u8]>,
     action: Box<dyn Fn(&mut Keys<'_>) -> Values>,
     seen: Values,
     reply: oneshot::Sender<Result<Values, Outcome>>,
@@ -56,10 +55,6 @@ impl Operation for Step {
     /// A write that has a sender sees one value.
     fn reply(&self) -> Option<Cow<'_, [u8]>> {
         self.seen[0].as_deref().map(Cow::from)
-    }
-
-    fn reply_if_refused(&self) -> Option<&'static [u8]> {
-        self.reply_if_refused
     }
 
     fn replay(&mut self, receipt: Receipt) {
@@ -146,7 +141,6 @@ impl Rig {
             store: Store::new(pool, leases, Options { cache_bytes, ..Options::default() }),
             session: Cell::new(1),
             sending: Cell::new(None),
-            reply_if_refused: Cell::new(None),
             partitions: self.partitions,
         }
     }
@@ -190,7 +184,6 @@ pub struct Worker {
     pub session: Cell<u64>,
     /// Of the next one only.
     pub sending: Cell<Option<Sending>>,
-    pub reply_if_refused: Cell<Option<&'static [u8]>>,
     partitions: PartitionId,
 }
 
@@ -212,7 +205,6 @@ impl Worker {
                 access,
                 session: self.session.get(),
                 sending: self.sending.take(),
-                reply_if_refused: self.reply_if_refused.take(),
                 action: Box::new(action),
                 seen: Vec::new(),
                 reply,

@@ -6,11 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{join, join_all, join3};
 use tenure_host::{now, sleep};
-use tenure_partition::Site;
-use tenure_pool::Leases;
 use tenure_store::{Access, Outcome, Refusal};
 
-use crate::rig::{SEGMENT_BYTES, eventually, with_members, with_pool};
+use crate::rig::{SEGMENT_BYTES, with_pool};
 
 const VALUE_BYTES: usize = SEGMENT_BYTES as usize / 2;
 const WRITERS: u32 = 4;
@@ -65,50 +63,5 @@ fn deletes_and_expired_reads_pass_puts_that_wait_for_room_except_on_their_keys()
         };
         join(join_all((0..WRITERS).map(write)), join_all((0..90).map(delete))).await;
         assert!(refused_puts.get() > 0, "no put waited in vain");
-    });
-}
-
-/// C48, S129. The shrinking is a lie, so no cleaning repays it. Each delete has more of it on either side.
-#[test]
-fn a_pool_can_be_emptied_once_shrinking_has_taken_all_that_it_may() {
-    const PARTITIONS: u32 = 4;
-    with_members(3, 200, PARTITIONS as _, async |rig| {
-        let (owner, value) = (&rig.owner(0, 1 << 20).await, || Some(vec![7; VALUE_BYTES]));
-        let mut keys = 0;
-        while owner.set(keys, value()).await != Err(Outcome::Refused(Refusal::Full)) {
-            keys += 1;
-        }
-        let last_key = &Cell::new(10_000);
-        let grow = |partition: u32| {
-            last_key.update(|key| key + PARTITIONS);
-            owner.run(&[last_key.get() + partition], Access::Overwrite, |keys| {
-                keys.shrink(0, 0, None, Bytes::from_static(&[7; VALUE_BYTES / 8]));
-                Vec::new()
-            })
-        };
-        join_all((0..PARTITIONS).map(async |partition| while grow(partition).await.is_ok() {})).await;
-        let passes = async |key| join3(grow(key), owner.set(key, None), grow(key)).await.1.is_ok();
-        join_all((0..PARTITIONS).map(async |key| eventually("a delete", async || passes(key).await).await))
-            .await;
-        let heir = rig.owner(1, 0).await;
-        let empty =
-            async || join_all((0..keys).map(|key| heir.set(key, None))).await.iter().all(Result::is_ok);
-        eventually("all deletes", empty).await;
-        eventually("room", async || heir.set(0, value()).await.is_ok()).await;
-    });
-}
-
-/// The log of a partition that has had no batch begins with such a link.
-#[test]
-fn the_search_of_a_full_pool_for_expired_fields_skips_a_link_that_has_no_copies() {
-    with_members(3, 100, 1, async |rig| {
-        let pool = rig.pool().await;
-        let leases = Leases::new(pool.clone());
-        leases.set_cell(0);
-        let partition = Site::new(pool, leases).take_over(0, u32::MAX).await.unwrap();
-        partition.review_all(1);
-        for segment in partition.overdue(1, usize::MAX, false) {
-            partition.review(segment, 1).await.unwrap();
-        }
     });
 }

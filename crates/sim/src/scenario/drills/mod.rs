@@ -155,8 +155,6 @@ pub enum Drill {
     ManySmallDeletes,
     /// A drill: values shrink all over a full pool, which leaves little garbage in any segment
     ScatteredShrinking,
-    /// A drill: a reserve is lent to values that cannot repay it, and an heir deletes everything
-    OverdrawnReserve,
     /// A drill: members of a crowded pool are away in turn, and their partners' copies are folded
     FoldedCopies,
     /// A drill: a member loses a write before any check has covered it
@@ -269,7 +267,7 @@ impl Drill {
             NewerSeats | StarvedGateway | UncarriedReads | SlowCallers => None,
             UndeclaredKeys | BlockedClients | Subscribers | ReplacedFunction | NewEvents => None,
             Expiries | ScriptMessages | AbandonedLoad => None,
-            ScatteredShrinking | OverdrawnReserve | ExpiredField | Feed | LostRight | CarelessClients => None,
+            ScatteredShrinking | ExpiredField | Feed | LostRight | CarelessClients => None,
             Relays | UnreadFields | RepeatedReading => None,
             EarlierHeir => Some(2),
             Overlaps | GatewaysSearch => Some(2),
@@ -316,7 +314,6 @@ impl Drill {
             Drill::LargeIndex => (reserves::LARGE_INDEX_SEGMENTS, 4),
             Drill::Feed | Drill::UnreadFields => (4 * SEGMENTS, 1),
             Drill::ScatteredShrinking => (reserves::SCATTERED_SEGMENTS, 1),
-            Drill::OverdrawnReserve => (reserves::SCATTERED_SEGMENTS, 16),
             Drill::ManySmallDeletes => (reserves::MANY_PARTITIONS_SEGMENTS, reserves::MANY_PARTITIONS),
             _ => (SEGMENTS, 1),
         };
@@ -404,7 +401,6 @@ impl Drill {
             Drill::LargeIndex => reserves::large_index(cluster).await,
             Drill::ManySmallDeletes => cluster.cast(&Cues::default(), reserves::many_small_deletes).await,
             Drill::ScatteredShrinking => reserves::scattered_shrinking(cluster).await,
-            Drill::OverdrawnReserve => reserves::overdrawn_reserve(cluster).await,
             Drill::RefusedByOne => told(runs::refused_by_one(cluster).await),
             Drill::DeposedWriter => {
                 duet(cluster, owners::write_until_refused, owners::take_over_slowly).await

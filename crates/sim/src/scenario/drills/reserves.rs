@@ -75,12 +75,11 @@ impl Actor {
         keys
     }
 
-    /// For writes that are said to have no puts.
-    async fn remove(&self, partition: &Rc<Partition>, writes: &[Write]) -> Outcome {
-        let deadline = now() + SERVICE_DEADLINE;
-        while let Err(error) = partition.append_as(false, writes, SERVICE_DEADLINE, |_| false).await {
+    async fn shrink(&self, partition: &Rc<Partition>, key: u32, value: &'static [u8]) -> Outcome {
+        let (writes, deadline) = (self.writes(key..key + 1, Some(value)), now() + SERVICE_DEADLINE);
+        while let Err(error) = partition.append_as(false, &writes, SERVICE_DEADLINE, |_| false).await {
             if now() >= deadline {
-                return Err(format!("a full pool refused a removal from {:?}: {error}", writes[0].key).into());
+                return Err(format!("a full pool refused to shrink {key}: {error}").into());
             }
             sleep(Duration::from_millis(50)).await;
         }
@@ -160,7 +159,7 @@ pub async fn scattered_shrinking(cluster: &Rc<Cluster>) -> Result<(), String> {
                     keys.set(owner.fill(&owned[0], 20, &VALUE).await);
                 }
                 for key in (first..first + SHRUNK_BY_EACH_OWNER).map(|step| step * STRIDE % keys.get()) {
-                    owner.remove(&owned[0], &owner.writes(key..key + 1, Some(&VALUE[8..]))).await?;
+                    owner.shrink(&owned[0], key, &VALUE[8..]).await?;
                 }
                 Ok(())
             };
@@ -169,56 +168,4 @@ pub async fn scattered_shrinking(cluster: &Rc<Cluster>) -> Result<(), String> {
         cluster.cast(&Cues::default(), shrink).await?;
     }
     Ok(())
-}
-
-/// C48: values that free nothing take what they may of the reserve. An heir then deletes a little in each partition, with a
-/// value that stays as a receipt does, and then all the rest.
-pub async fn overdrawn_reserve(cluster: &Rc<Cluster>) -> Result<(), String> {
-    let counts = Rc::new(RefCell::new(Vec::new()));
-    let stored = counts.clone();
-    let fill = async move |owner: Actor| {
-        let borrow = async |partition: &Rc<Partition>| {
-            let (mut keys, mut taken_at) = (owner.fill(partition, 4, &BULKY_VALUE).await, now());
-            while taken_at.elapsed() < FULL_AFTER {
-                let writes = owner.writes(keys..keys + 1, Some(&BULKY_VALUE));
-                if partition.append_as(false, &writes, FULL_AFTER, |_| false).await.is_ok() {
-                    (keys, taken_at) = (keys + 1, now());
-                }
-                sleep(Duration::from_millis(1)).await;
-            }
-            keys
-        };
-        let work = async |owned: &[Rc<Partition>]| {
-            stored.replace(join_all(owned.iter().map(&borrow)).await);
-            Ok(())
-        };
-        owner.own_all(work).await
-    };
-    cluster.cast(&Cues::default(), fill).await?;
-    let has_outage = cluster.setup.has_two_copies() && cluster.world.dice.one_in(2);
-    if has_outage {
-        lose_a_node(cluster);
-    }
-    let empty = async move |heir: Actor| {
-        let empty = async |(partition, keys): (&Rc<Partition>, u32)| {
-            let mut writes = heir.writes(0..1, None);
-            writes.extend(heir.writes(0..1, Some(b"receipt")));
-            writes[1].hash = heir.site.hash_in(&writes[1].key, true);
-            heir.remove(partition, &writes).await?;
-            for first in (0..keys).step_by(TINY_AT_ONCE as usize) {
-                heir.delete(partition, first..first + TINY_AT_ONCE).await?;
-            }
-            Ok(())
-        };
-        let work = async |owned: &[Rc<Partition>]| {
-            // These free nothing, so the partitions must take turns with the overdraft. In an outage only some get one.
-            for partition in owned.iter().filter(|_| !has_outage) {
-                heir.delete(partition, u32::MAX - 2 * TINY_AT_ONCE..u32::MAX).await?;
-            }
-            join_all(owned.iter().zip(counts.take()).map(&empty)).await.into_iter().collect::<Outcome>()?;
-            Ok(heir.insist(&owned[0], (0..40, Some(&BULKY_VALUE)), SERVICE_DEADLINE).await?)
-        };
-        heir.own_all(work).await
-    };
-    cluster.cast(&Cues::default(), empty).await
 }
