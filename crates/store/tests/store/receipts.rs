@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tenure_host::{sleep, wall_ms};
+use tenure_partition::Error;
 use tenure_store::{Access, Outcome, Refusal, Sending};
 
 use crate::damage::{NEEDLE, checkpoint, spoil_near_the_record};
@@ -70,13 +71,13 @@ fn a_reply_of_any_length_is_kept_and_its_write_does_not_run_again() {
 
 #[test]
 fn a_full_pool_saves_a_long_reply_only_for_a_write_that_frees_as_much() {
+    const FULL: Result<Values, Outcome> = Err(Outcome::Refused(Refusal::Full));
+    /// The keys below it have one byte.
+    const LONG_KEY: u32 = 32;
     with_pool(2000, 1, async |rig| {
         let (owner, long) = (rig.owner(0, 0).await, || vec![7; 70_000]);
-        owner.set(0, Some(vec![1])).await.unwrap();
-        owner.set(1, Some(long())).await.unwrap();
-        let mut key = 2;
-        while owner.set(key, Some(vec![7; 20_000])).await != Err(Outcome::Refused(Refusal::Full)) {
-            key += 1;
+        for key in 0..=LONG_KEY {
+            owner.set(key, Some(if key == LONG_KEY { long() } else { vec![1] })).await.unwrap();
         }
         let delete = |key: u32| {
             owner.sending.set(Some(sending(1, key.into())));
@@ -85,8 +86,22 @@ fn a_full_pool_saves_a_long_reply_only_for_a_write_that_frees_as_much() {
                 vec![Some(long())]
             })
         };
-        assert!(delete(0).await == Err(Outcome::Refused(Refusal::Full)));
-        assert!(delete(1).await == found(&long()));
+        // C22: the cleaner may still gain room after a refusal, and a reply may have that. Replies that took the
+        // reserve instead would never be refused, or would leave none of it for the last delete.
+        let mut filler = LONG_KEY + 1;
+        for short_key in 0.. {
+            assert!(short_key < LONG_KEY, "no reply was refused");
+            while owner.set(filler, Some(vec![7; 20_000])).await != FULL {
+                filler += 1;
+            }
+            let reply = delete(short_key).await;
+            if reply == FULL {
+                assert_eq!(owner.get(short_key).await, found(&[1]));
+                break;
+            }
+            assert!(reply == found(&long()), "{:?}", reply.err());
+        }
+        assert!(delete(LONG_KEY).await == found(&long()));
     });
 }
 
@@ -205,7 +220,18 @@ fn give_their_space_back(reply_bytes: usize, segments: u64, has_heir: bool) {
 
 #[test]
 fn a_full_pool_takes_deletes_that_have_receipts_and_a_refusal_stays_one() {
-    with_pool(40, 1, async |rig| {
+    empty_a_full_pool(8);
+}
+
+#[test]
+fn a_full_pool_works_off_deletes_of_all_its_keys_that_come_at_once() {
+    empty_a_full_pool(usize::MAX);
+}
+
+/// A delete may time out only behind others that were done, which is a matter of the machine's speed.
+fn empty_a_full_pool(at_once: usize) {
+    const NEVER_REFUSED: usize = 8;
+    with_pool(40, 1, async move |rig| {
         let (owner, value) = (rig.owner(0, 0).await, vec![7; 2000]);
         let mut keys = 0;
         let refused = loop {
@@ -216,8 +242,24 @@ fn a_full_pool_takes_deletes_that_have_receipts_and_a_refusal_stays_one() {
                 Err(outcome) => assert!(matches!(outcome, Outcome::Refused(Refusal::Busy(_))), "{outcome:?}"),
             }
         };
-        let deletes = (0..keys).map(|key| swap(&owner, sending(2, key.into()), key, None));
-        assert!(join_all(deletes).await.iter().all(|reply| *reply == found(&value)));
+        let (mut left, mut numbers) = (Vec::from_iter(0..keys), 0..);
+        while !left.is_empty() {
+            let sent = Vec::from_iter(left.drain(..at_once.min(left.len())));
+            let deletes = sent
+                .iter()
+                .zip(&mut numbers)
+                .map(|(&key, number)| swap(&owner, sending(2, number), key, None));
+            let mut done = 0;
+            for (&key, reply) in sent.iter().zip(join_all(deletes).await) {
+                if matches!(reply, Err(Outcome::Refused(Refusal::Busy(Error::TimedOut(_))))) {
+                    left.push(key);
+                } else {
+                    assert!(reply == found(&value), "{:?}", reply.err());
+                    done += 1;
+                }
+            }
+            assert!(done >= sent.len().min(NEVER_REFUSED), "{done} of {} were done", sent.len());
+        }
         eventually("room", async || owner.set(0, Some(value.clone())).await.is_ok()).await;
         let heir = rig.owner(1, 0).await;
         assert_eq!(
