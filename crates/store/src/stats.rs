@@ -95,6 +95,11 @@ impl Counters {
 }
 
 impl<O: Operation> Store<O> {
+    /// Whether puts are refused at once.
+    pub fn is_pool_full(&self) -> bool {
+        self.0.shared.site.is_full()
+    }
+
     pub fn stats(&self) -> Stats {
         let (shared, footprints) = (&self.0.shared, self.footprints());
         let (cache, counters, written) = (shared.cache.borrow(), &shared.counters, shared.site.counters());
@@ -142,7 +147,7 @@ impl<O: Operation> Store<O> {
             cache_page_bytes: total(|footprint| footprint.resident_page_bytes),
             cache_pointer_bytes: total(|footprint| footprint.fixed_bytes + footprint.shortcut_bytes)
                 + cache.split.bytes() as u64,
-            pool_full: shared.site.is_full(),
+            pool_full: self.is_pool_full(),
             pool_free_share,
             stranded_bytes,
             single_copy_bytes: footprints.iter().map(|(partition, _)| partition.single_copy_bytes()).sum(),

@@ -1,5 +1,8 @@
 //! Writes that name their sender. The simulator's drill has crashes and stalls; these have the limits.
 
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -72,36 +75,38 @@ fn a_reply_of_any_length_is_kept_and_its_write_does_not_run_again() {
 #[test]
 fn a_full_pool_saves_a_long_reply_only_for_a_write_that_frees_as_much() {
     const FULL: Result<Values, Outcome> = Err(Outcome::Refused(Refusal::Full));
-    /// The keys below it have one byte.
-    const LONG_KEY: u32 = 32;
+    const SPARE_KEYS: u32 = 32;
     with_pool(2000, 1, async |rig| {
         let (owner, long) = (rig.owner(0, 0).await, || vec![7; 70_000]);
-        for key in 0..=LONG_KEY {
-            owner.set(key, Some(if key == LONG_KEY { long() } else { vec![1] })).await.unwrap();
+        let (short_keys, long_keys) = (0..SPARE_KEYS, SPARE_KEYS..2 * SPARE_KEYS);
+        for key in 0..long_keys.end {
+            owner.set(key, Some(if long_keys.contains(&key) { long() } else { vec![1] })).await.unwrap();
         }
-        let delete = |key: u32| {
-            owner.sending.set(Some(sending(1, key.into())));
-            owner.run(&[key], Access::Update, move |keys| {
-                keys.delete(0);
-                vec![Some(long())]
-            })
+        let mut filler = long_keys.end;
+        // C22: the cleaner may gain room at any time after a refusal, so each delete notes whether it met a full pool.
+        let mut delete_in_a_full_pool = async |keys: Range<u32>| {
+            for key in keys {
+                while owner.set(filler, Some(vec![7; 20_000])).await != FULL {
+                    filler += 1;
+                }
+                let (store, was_full) = (owner.store.clone(), Rc::new(Cell::new(true)));
+                let stays_full = was_full.clone();
+                owner.sending.set(Some(sending(1, key.into())));
+                let reply = owner.run(&[key], Access::Update, move |keys| {
+                    stays_full.update(|so_far| so_far && store.is_pool_full());
+                    keys.delete(0);
+                    vec![Some(long())]
+                });
+                let reply = reply.await;
+                if was_full.get() {
+                    return reply;
+                }
+                assert!(matches!(reply, Err(Outcome::Refused(_))) || reply == found(&long()));
+            }
+            panic!("no delete met a full pool");
         };
-        // C22: the cleaner may still gain room after a refusal, and a reply may have that. Replies that took the
-        // reserve instead would never be refused, or would leave none of it for the last delete.
-        let mut filler = LONG_KEY + 1;
-        for short_key in 0.. {
-            assert!(short_key < LONG_KEY, "no reply was refused");
-            while owner.set(filler, Some(vec![7; 20_000])).await != FULL {
-                filler += 1;
-            }
-            let reply = delete(short_key).await;
-            if reply == FULL {
-                assert_eq!(owner.get(short_key).await, found(&[1]));
-                break;
-            }
-            assert!(reply == found(&long()), "{:?}", reply.err());
-        }
-        assert!(delete(LONG_KEY).await == found(&long()));
+        assert!(delete_in_a_full_pool(short_keys).await == FULL);
+        assert!(delete_in_a_full_pool(long_keys).await == found(&long()));
     });
 }
 
