@@ -202,3 +202,4 @@ Models that wrote none of these changes judged them, unless a row says otherwise
 | `a_numbered_database_has_no_slots_on_any_way_in` | **Looser:** it greets as redis-py, since nameless clients now get B353's error. |
 | `pipelined_scripts_whose_first_steps…` | **Looser:** it leaves out the worker's waits for a core, even those that its own threads cause. |
 | The drill in `careless.rs` | It lost the long silence that came with B219's second fix, which was undone (B487). |
+| The drill `feed` | As strict. It waited 61 s for a retention of 60 s, but a simulated clock can be 2% slow, so it failed 2 seeds of 29 on 9cc010f9. It now waits 61 s by the owner's clock. |

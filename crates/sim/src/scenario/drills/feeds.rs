@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_host::sleep;
+use tenure_host::{now, sleep, sleep_until};
 use tenure_store::{Access, FeedPage, Keys, Operation, Outcome};
 
 use super::server::{POLL, Server};
@@ -105,9 +105,12 @@ impl Script<'_> {
         if missed == 0 { Ok(true) } else { Err(format!("the feed silently lacks {missed} keys")) }
     }
 
-    async fn let_time_pass(&mut self) {
+    /// By the owner's clock, which may be slow by more than [`RETENTION`] has to spare.
+    async fn let_time_pass(&mut self) -> Result<(), String> {
+        let end = self.owner.order(async |_| now() + RETENTION).await?;
         self.owner.process.freeze(&self.cluster.world, RETENTION);
         sleep(RETENTION).await;
+        self.owner.order(async move |_| sleep_until(end).await).await
     }
 }
 
@@ -130,7 +133,7 @@ pub async fn follow_a_feed(cluster: &Rc<Cluster>) -> Result<(), String> {
     let has_another_reader = dice.one_in(2);
     for _ in 0..2 {
         script.write_many().await;
-        script.let_time_pass().await;
+        script.let_time_pass().await?;
         if has_another_reader {
             _ = script.owner.order(async |store| store.read_feed(0, 0, 0).await).await?;
         }
