@@ -102,6 +102,8 @@ fn begin_change(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call, is_
             earlier.settled().await;
         }
         let reply = request.settle(&call).await;
+        // The reply takes the room of the subscriptions that have gone.
+        replies::charge(&front, &connection, connection.buffered_bytes());
         replies::answer(&front, &connection, ticket, reply);
     });
 }
