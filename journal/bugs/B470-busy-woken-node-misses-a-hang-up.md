@@ -10,4 +10,6 @@
 - **Not covered.** A gateway's pauses refuse nothing (S44), so it still goes on after the second. That was not tried.
 
 **Left.** An attempt to break the fix found that old writes still land if the half-closed pipeline begins with requests that write nothing. By reading, `blocked_connections` misses a connection that has run one of those and awaits its next visit.
-No fix was tried. `hang_up_behind_other_requests` is expected to fail.
+One fix was tried: mark every other connection that has a backlog, and let its next write wait up to 1 s until that has been read.
+On idle cores it saved six keys of six. On busy ones the script still failed 15 runs of 20, and 9 of 13 with earlier and broader marks. That leak was not traced, so the change was left out.
+`hang_up_behind_other_requests` is expected to fail.

@@ -13,7 +13,7 @@ use tenure_orders::gauge::Size;
 use tenure_resp::{Limits, ParseError, Request};
 
 use super::arena::Arena;
-use super::backlog::{Backlog, READ_AHEAD_BYTES};
+use super::backlog::{BACKLOG_BYTES, Backlog, READ_AHEAD_BYTES};
 use super::burst::Burst;
 use super::input::Input;
 use super::lateness::Lateness;
@@ -300,6 +300,10 @@ impl Connection {
 
     pub fn has_unread_bytes(&self) -> bool {
         self.unread_bytes() > 0
+    }
+
+    pub fn has_backlog_in_socket(&self) -> bool {
+        self.unread_bytes() >= BACKLOG_BYTES as u64
     }
 
     pub fn unread_bytes(&self) -> u64 {

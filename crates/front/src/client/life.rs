@@ -174,6 +174,12 @@ impl Connection {
         }
     }
 
+    /// For a client that may have given up unseen. It may write no more.
+    pub fn disown(&self) {
+        self.lateness.take_for_given_up();
+        self.retire();
+    }
+
     /// Before its transport would cut it, in the middle of a reply.
     #[inline]
     pub fn retire_if_worn(&self) {

@@ -17,7 +17,7 @@ use super::keyspace::PARTITIONS_AT_ONCE;
 use super::pages::{Position, first_slot, read_page};
 use crate::client::Connection;
 use crate::fate::Fate;
-use crate::routing::{HALF_CLOSE, MALFORMED_REPLY, ask, catalog};
+use crate::routing::{MALFORMED_REPLY, ask, catalog};
 use crate::state::Front;
 use crate::state::catalog::Note;
 
@@ -65,14 +65,8 @@ pub fn awaits_note(front: &Rc<Front>, call: &Call) -> bool {
 }
 
 pub fn park(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
-    let began = connection.latest.get().began();
-    park_until(front, connection, call.clone(), async move |front, connection| {
-        front.catalog.was_noted.until(|| !awaits_note(front, &call)).await;
-        // S20, as for a write that is held. A hang-up may be stuck behind what has not been read.
-        if began.elapsed() >= HALF_CLOSE && (connection.has_hung_up() || connection.has_unread_bytes()) {
-            connection.lateness.take_for_given_up();
-            connection.retire();
-        }
+    park_until(front, connection, call.clone(), async move |front, _| {
+        front.catalog.was_noted.until(|| !awaits_note(front, &call)).await
     });
 }
 

@@ -4,12 +4,13 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tenure_commands::{Call, Pattern, quote};
-use tenure_host::spawn;
 use tenure_orders::Work;
 use tenure_resp::Protocol;
 use tenure_scripts::Functions;
 
-use super::common::{OK, Replied, SYNTAX_ERROR, cross_slot, encode, subcommand, unknown_subcommand};
+use super::common::{
+    OK, Replied, SYNTAX_ERROR, cross_slot, encode, park_until, subcommand, unknown_subcommand,
+};
 use super::{keyed, scripts};
 use crate::client::{Connection, Port};
 use crate::replies;
@@ -29,14 +30,9 @@ pub fn catalog_for(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) 
     {
         return Some(outcome.clone());
     }
-    // A place that gets no bytes keeps the connection waiting.
-    let ticket = connection.reserve(0, false);
-    connection.park(call.clone());
-    let (front, connection) = (front.clone(), connection.clone());
-    spawn(async move {
-        let outcome = catalog::current(&front).await.map(drop);
+    park_until(front, connection, call.clone(), async move |front, connection| {
+        let outcome = catalog::current(front).await.map(drop);
         connection.catalog_read.replace(Some((received, outcome)));
-        replies::answer(&front, &connection, ticket, Bytes::new());
     });
     None
 }

@@ -98,7 +98,10 @@ fn receive(front: &Rc<Front>, connection: &Rc<Connection>) {
 
 fn should_read_ahead(front: &Front, connection: &Connection) -> bool {
     let clients = &front.clients;
-    let seeks_hang_up = || connection.awaits_hang_up() && clients.bytes() < clients.most_bytes / 4;
+    let seeks_hang_up = || {
+        (connection.awaits_hang_up() || connection.backlog.is_searched.get())
+            && clients.bytes() < clients.most_bytes / 4
+    };
     connection.should_read_ahead(|| front.is_waking() || seeks_hang_up())
 }
 

@@ -15,7 +15,7 @@ use futures_util::future::select;
 use tenure_host::{Instant, hooks, next_tick, now, sleep, spawn};
 
 use crate::client::Connection;
-use crate::client::backlog::READ_AHEAD_BYTES;
+use crate::client::backlog::{BACKLOG_BYTES, BACKLOG_PATIENCE, BACKLOG_QUIET, READ_AHEAD_BYTES};
 use crate::state::Front;
 
 /// Shorter than any pause that counts, so that it is overdue on waking.
@@ -25,10 +25,6 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const SETTLING: Duration = Duration::from_millis(10);
 /// A front that has no partition to show otherwise is taken to have been replaced after a pause of this length.
 const LONG_PAUSE: Duration = Duration::from_millis(500);
-/// Less than any socket holds.
-const BACKLOG_BYTES: usize = 32 << 10;
-/// A backlog that has not grown for this long has been read to its end.
-const BACKLOG_QUIET: Duration = Duration::from_millis(50);
 /// A pause is dated from the tick that it made late.
 const MARGIN: Duration = Duration::from_millis(250);
 
@@ -87,11 +83,11 @@ async fn look_for_hang_ups(front: &Rc<Front>, paused_at: Instant) {
     let began = now();
     let mut behind = BTreeSet::new();
     let mut blocked = blocked_connections(front, paused_at);
-    while !blocked.is_empty() && began.elapsed() < PATIENCE {
+    while !blocked.is_empty() && began.elapsed() < BACKLOG_PATIENCE {
         let before = received(&blocked);
         blocked.iter().for_each(|connection| front.clients.want_visit(connection));
         sleep(BACKLOG_QUIET).await;
-        behind.extend(blocked.iter().filter(|it| has_backlog_in_socket(it)).map(|it| it.id));
+        behind.extend(blocked.iter().filter(|it| it.has_backlog_in_socket()).map(|it| it.id));
         let is_read = |it: &Rc<Connection>| !it.should_read_ahead(|| true) || !it.is_readable();
         if received(&blocked) == before && blocked.iter().all(is_read) {
             break;
@@ -99,11 +95,11 @@ async fn look_for_hang_ups(front: &Rc<Front>, paused_at: Instant) {
         blocked = blocked_connections(front, paused_at);
     }
     if !front.config.is_gateway() {
-        let is_overdue = began.elapsed() >= PATIENCE;
+        let is_overdue = began.elapsed() >= BACKLOG_PATIENCE;
         let may_hide_one = |it: &&Rc<Connection>| {
             it.input.borrow().bytes() >= READ_AHEAD_BYTES || is_overdue && behind.contains(&it.id)
         };
-        blocked.iter().filter(may_hide_one).for_each(|it| disown(it));
+        blocked.iter().filter(may_hide_one).for_each(|it| it.disown());
     }
 }
 
@@ -119,16 +115,7 @@ fn blocked_connections(front: &Front, paused_at: Instant) -> Vec<Rc<Connection>>
     };
     let late = front.clients.all().into_iter().filter(|it| it.awaits_hang_up() || is_next(it));
     let blocked = BTreeMap::from_iter(held.into_iter().chain(late).map(|it| (it.id, it)));
-    blocked.into_values().filter(|it| it.bytes() >= BACKLOG_BYTES || has_backlog_in_socket(it)).collect()
-}
-
-fn has_backlog_in_socket(connection: &Connection) -> bool {
-    connection.unread_bytes() >= BACKLOG_BYTES as u64
-}
-
-fn disown(connection: &Connection) {
-    connection.lateness.take_for_given_up();
-    connection.retire();
+    blocked.into_values().filter(|it| it.bytes() >= BACKLOG_BYTES || it.has_backlog_in_socket()).collect()
 }
 
 fn disown_what_waits(front: &Rc<Front>, since: Instant) {
@@ -141,7 +128,7 @@ fn disown_what_waits(front: &Rc<Front>, since: Instant) {
             || connection.has_untaken_input()
             || connection.is_readable()
         {
-            disown(&connection);
+            connection.disown();
         }
     }
 }
