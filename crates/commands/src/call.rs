@@ -114,6 +114,11 @@ impl Call {
         self.command
     }
 
+    /// For a server command with subcommands, which otherwise checks them only when it runs.
+    pub fn check_subcommand(&self) -> Result<(), Rejection> {
+        Call::of_subcommand(self.command, self.request.clone()).map(drop)
+    }
+
     /// As [`Self::command`], but a server command's subcommand if the table has it.
     pub fn exact_command(&self) -> &'static Command {
         let name = self.request.arguments_from(1).next().filter(|_| self.server_command().is_some());

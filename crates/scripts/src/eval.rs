@@ -6,6 +6,8 @@ use tenure_users::Rights;
 use crate::Source;
 use crate::source::Name;
 
+pub(crate) const DECLARES_WRITES: &str = "ERR Can not execute a script with write flag using *_ro command.";
+
 /// An `EVAL` or one of its kin, with the script that it names.
 #[derive(Clone)]
 pub struct Eval {
@@ -19,6 +21,13 @@ pub struct Eval {
 impl Eval {
     pub fn under(self, rights: Option<Arc<Rights>>) -> Eval {
         Eval { rights: rights.map(|rights| rights.text.clone()), ..self }
+    }
+
+    /// An error is the reply's text.
+    pub(crate) fn source_to_run(&self) -> Result<Arc<Source>, String> {
+        let source = self.source.clone()?;
+        let only_reads = matches!(self.call.command().name, "eval_ro" | "evalsha_ro");
+        if only_reads && source.declares_writes() { Err(DECLARES_WRITES.into()) } else { Ok(source) }
     }
 
     pub fn access(&self) -> Access {

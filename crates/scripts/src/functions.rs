@@ -10,6 +10,7 @@ use bytes::Bytes;
 use tenure_commands::{Call, Pattern, quote};
 use tenure_resp::{Reply, ReplyParser, Request, Value};
 
+use crate::eval::DECLARES_WRITES;
 use crate::library::{check_key_count, compile};
 use crate::{Eval, Source};
 
@@ -89,9 +90,7 @@ impl Functions {
     pub fn prepare(&self, mut call: Call) -> Eval {
         let source = match self.home_of(call.request().argument(1)) {
             None => Err("ERR Function not found".into()),
-            Some((_, false)) if call.command().name == "fcall_ro" => {
-                Err("ERR Can not execute a script with write flag using *_ro command.".into())
-            }
+            Some((_, false)) if call.command().name == "fcall_ro" => Err(DECLARES_WRITES.into()),
             Some((library, only_reads)) => {
                 if *only_reads {
                     let words = Vec::from_iter(

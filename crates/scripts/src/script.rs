@@ -43,7 +43,7 @@ struct Trip {
 impl Script {
     /// An error is the reply's text.
     pub fn start(eval: &Eval, seed: u64, protocol: Protocol) -> Result<Script, String> {
-        let (source, call) = (eval.source.clone()?, eval.call.clone());
+        let (source, call) = (eval.source_to_run()?, eval.call.clone());
         let (mut interpreter, stack) = Interpreter::take()?;
         let coroutine = Coroutine::with_stack(stack, move |yielder, _| {
             let (lua, heap) = (interpreter.lua.clone(), interpreter.heap.clone());

@@ -53,6 +53,11 @@ impl Source {
         &self.text
     }
 
+    /// A script with no `#!` line declares nothing.
+    pub(crate) fn declares_writes(&self) -> bool {
+        self.code_start > 0 && !self.is_read_only
+    }
+
     /// With the first line's break, so that lines keep their numbers.
     pub(crate) fn code(&self) -> &[u8] {
         &self.text[self.code_start..]

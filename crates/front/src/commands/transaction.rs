@@ -50,7 +50,11 @@ pub fn queue(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
         {
             return reject(front, connection, OTHER_DATABASE);
         }
-        Some(ServerCommand::Script | ServerCommand::Publish) => None,
+        Some(ServerCommand::Script) => match call.check_subcommand() {
+            Ok(()) => None,
+            Err(rejection) => return reject(front, connection, rejection),
+        },
+        Some(ServerCommand::Publish) => None,
         Some(command) if command.is_stateless() => None,
         Some(_) => {
             let name = call.command().name;
