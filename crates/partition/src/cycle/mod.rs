@@ -23,9 +23,10 @@ mod urgency;
 mod victims;
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tenure_host::{Instant, hooks, now, random_below};
+use tenure_host::{Instant, hooks, now, random_below, sleep};
 use tenure_pool::MemberId;
 
 use self::allowance::Allowance;
@@ -39,6 +40,7 @@ use crate::format::root::LogPosition;
 use crate::index::{Checkpoint, Inherited, Pins, Tail};
 use crate::log::Chain;
 use crate::segments::Cursor;
+use crate::segments::RETRY_PAUSE;
 use crate::{Error, Partition};
 
 /// What one cycle leaves for the next.
@@ -147,8 +149,20 @@ impl Partition {
         self.cycle_after_loss(None).await
     }
 
+    /// S10: in a full pool, the partitions' cycles take turns at the reserve. A tool has no later cycle, so it waits.
+    pub(crate) async fn cycle_in_turn(&self, losses: Option<&Losses>) -> Result<(), Error> {
+        const SPACE_PATIENCE: Duration = Duration::from_secs(5);
+        let deadline = now() + SPACE_PATIENCE;
+        loop {
+            match self.cycle_after_loss(losses).await {
+                Err(Error::Full) if now() < deadline => sleep(RETRY_PAUSE).await,
+                outcome => return outcome,
+            }
+        }
+    }
+
     /// After `losses`, only the values that can be read whole are kept.
-    pub(crate) async fn cycle_after_loss(&self, losses: Option<&Losses>) -> Result<(), Error> {
+    async fn cycle_after_loss(&self, losses: Option<&Losses>) -> Result<(), Error> {
         let (began, is_repair) = (now(), self.is_repair_due());
         if is_repair {
             hooks::probe("repair: a cycle began");

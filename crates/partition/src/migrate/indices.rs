@@ -57,6 +57,6 @@ async fn copy_index(site: &Rc<Site>, id: PartitionId) -> Result<(), Error> {
         return Ok(());
     };
     let partition = site.take_over(id, unowned.bid.epoch).await?;
-    let outcome = partition.cycle().await;
+    let outcome = partition.cycle_in_turn(None).await;
     outcome.and(partition.hand_over(None).await)
 }

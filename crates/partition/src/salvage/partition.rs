@@ -1,11 +1,9 @@
 //! Salvaging one partition: all that can be read goes into a new checkpoint, and its log begins again.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use rustc_hash::FxHashSet;
-use tenure_host::{now, sleep};
 use tenure_pool::{MemberId, PartitionId};
 
 use super::headers::{self, AT_ONCE, Claims};
@@ -17,11 +15,8 @@ use crate::format::place::Segment;
 use crate::format::root::Root;
 use crate::index::Checkpoint;
 use crate::log::{Log, Replay};
-use crate::segments::RETRY_PAUSE;
 use crate::space::Claimant;
 use crate::{Error, Partition, Site};
-
-const SPACE_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Site {
     pub(super) async fn keep_what_is_left(
@@ -55,14 +50,7 @@ impl Site {
         // the partition must not be swept: what it seems to do without may be in use (S8).
         let partition =
             Partition::assemble(self, id, (bid, root, held), checkpoint, &replay, Log::new(&replay, None));
-        let (losses, deadline) = (Losses { member: lost, gone, holes }, now() + SPACE_PATIENCE);
-        loop {
-            match partition.cycle_after_loss(Some(&losses)).await {
-                // S10: in a full pool, the partitions' cycles take turns at the reserve.
-                Err(Error::Full) if now() < deadline => sleep(RETRY_PAUSE).await,
-                outcome => break outcome?,
-            }
-        }
+        partition.cycle_in_turn(Some(&Losses { member: lost, gone, holes })).await?;
         // A root that was lost may have named a run that nobody can fence now, and its owner may only be frozen. The
         // command's own root counts, and all that it needs was adopted under its epoch, so the rest can go (C11).
         let free = |&(copy, generation)| self.space.free_now(copy, generation, epoch - 1);
