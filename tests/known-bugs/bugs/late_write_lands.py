@@ -70,15 +70,18 @@ def between_nodes(lab, control):
     front, owner = cluster.add(), cluster.add(listen, link.address)
     cluster.settle()
     key, other = cluster.keys_on(owner, 2)
-    with Crew() as crew, Connection(cluster.entrance(front.any_key)) as busy:
+    with Crew() as crew, Connection(cluster.entrance(front.any_key)) as busy, Connection(owner.listen) as rival:
         crew.repeat(lambda: busy.call("SET", other, 1))
         link.delay = 0.4
         time.sleep(2)
         with Connection(cluster.entrance(front.any_key), timeout=0.2 if control else 0.6) as first:
             first.send([("SET", key, 1)])
             if not control:
-                cluster.ask(owner, "SET", key, 0)
+                # Its reply is read later: a slow sync would put the hang-up behind the second crossing.
+                rival.send([("SET", key, 0)])
             expect(first.read_some(1), [], "the reply to the first copy")
+        if not control:
+            expect(rival.read_some(1), ["OK"], "the other client's write")
         write_twice(cluster.entrance(owner.listen), key)
         time.sleep(0.5)
         crew.stopped.set()
