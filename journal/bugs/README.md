@@ -13,11 +13,10 @@ B200 to B297 come from outside testing of 65813d0e. B350 to B368 come from indep
 | [B403](B403-full-pool-refuses-large-getdel.md) | A full pool refuses `GETDEL` of 4 MB through a gateway | Not reached |
 | [B408](B408-repair-refuses-puts.md) | A small pool within the sizing rule answers `OOM` during a repair | Not reached |
 | [B455](B455-owed-message-dies-with-its-gateway.md) | A script's waiting message dies with its gateway | Caused by B439's fix, which stays because that bug was worse |
-| [B456](B456-script-checks-differ.md) | Two checks of scripts differ from Valkey's | Not reached |
 | [B457](B457-stores-pass-the-budget.md) | Commands that store 100,000 long members pass the budget | Not reached |
 | [B458](B458-counting-scripts-use-up-interpreters.md) | Scripts that use `PUBLISH`'s result are slow, and use up the interpreters | Caused by B421's fix, which stays because that bug was worse |
-| [B484](B484-long-unsubscribe-gets-no-reply.md) | A very long `UNSUBSCRIBE` is disconnected | Caused by B481's fix. Not reached |
-| [B488](B488-first-writes-are-refused.md) | On slow disks, a database's first writes are refused | Caused by B463's fix. Not reached |
+| [B492](B492-accepted-loss-forgets-databases.md) | After an accepted loss, `DBSIZE` counts other databases' keys | Not reached |
+| [B493](B493-unsubscribe-hides-a-gap.md) | `UNSUBSCRIBE` is confirmed without an earlier message | Not reached |
 
 ## Partly fixed
 
@@ -44,6 +43,7 @@ B200 to B297 come from outside testing of 65813d0e. B350 to B368 come from indep
 | [B439](B439-saved-script-loses-reply.md) | Another key's refusal destroyed a saved script's reply | Not once 32 MiB of messages wait |
 | [B442](B442-redis-rs-resends-pipeline.md) | Redis-rs applied a pipeline's writes twice | A `PUBLISH` beside a `MOVED` is repeated, as on Valkey Cluster |
 | [B444](B444-celery-exits-after-outage.md) | A Celery worker exited for good after an outage of 5 s | Not for a worker with a write in flight |
+| [B456](B456-script-checks-differ.md) | Two checks of scripts differed from Valkey's | Read-only scripts may still call five commands that Valkey refuses |
 | [B462](B462-keys-expire-in-mid-script.md) | Keys expired in the middle of a script | `DEL`'s count, beyond 1,024 keys |
 | [B470](B470-busy-woken-node-misses-a-hang-up.md) | A node that woke to much work put an old value back | Not if requests that write nothing come first. A gateway still goes on after looking for 1 s (S44) |
 
@@ -216,6 +216,11 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B482](B482-hole-behind-a-confirmation.md) | A subscriber read its confirmation, then messages 1 and 3 |
 | [B483](B483-acl-change-stalls-a-node.md) | A change of the ACL file got a node with many subscriptions deposed |
 | [B487](B487-dormant-sockets-shut-out-clients.md) | One thread's closed connections shut clients out of the others |
+| [B484](B484-long-unsubscribe-gets-no-reply.md) | A very long `UNSUBSCRIBE` is disconnected |
+| [B488](B488-first-writes-are-refused.md) | On slow disks, a database's first writes are refused |
+| [B490](B490-tests-of-receipts-in-a-full-pool.md) | Two tests of receipts fail now and then |
+| [B491](B491-migrate-leaves-an-index-uncopied.md) | `migrate` leaves an index with one copy, so a lost disk takes its whole partition |
+| [B494](B494-test-hangs-up-too-late.md) | A test of late writes fails in its set-up now and then |
 
 ## What the fixes still lack
 
