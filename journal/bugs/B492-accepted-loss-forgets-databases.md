@@ -7,3 +7,5 @@ With one disk lost and repaired, the count was right.
 
 **Cause,** inferred and not traced. The catalog notes which databases are in use (S64), and was lost with the disks.
 Nothing notes the surviving keys' databases again, and a running front believes that it has done so.
+
+**Test.** `loss_forgets_databases`, which is expected to fail.

@@ -7,3 +7,6 @@ and after 3.85 s gets its confirmation with no message, against S135. That showe
 The connection seems to be closed afterwards.
 
 **Cause,** by reading. The change is confirmed even when catching up with the channel's node has failed.
+That calls `Clients::end`, which still sends the replies of all that has run. The request should get an error instead.
+
+**Test.** `unsubscribe_hides_a_gap`, which is expected to fail.

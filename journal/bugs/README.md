@@ -28,7 +28,7 @@ B200 to B297 come from outside testing of 65813d0e. B350 to B368 come from indep
 | [B219](B219-leave-applies-twice.md) | A planned leave, or a gateway's clean stop, makes default ioredis apply writes twice | Not for a client that stands still for over 3 s |
 | [B224](B224-time-repeats-in-scripts.md) | `TIME` has only milliseconds, so a sliding-window limiter of 100 admits over 1,200 | Not after an owner whose time was over a second ahead |
 | [B235](B235-celery-runs-twice.md) | Celery runs tasks twice when any node dies, despite the manual's remedy | The manual's recipe is right now. A worker that gossips still does it |
-| [B247](B247-removals-wedge-a-full-pool.md) | Pops, or mere reads, leave a full pool stuck for good: `DEL` and `FLUSHALL` fail | The cause is fixed. A reserve for deletes, and recovery of a wedged pool, [were tried and failed](../../experiments/reserve-for-deletes.patch). [A second try](../../experiments/overdraft-for-deletes.patch), which covers B401 and B402 too, failed in the simulator |
+| [B247](B247-removals-wedge-a-full-pool.md) | Pops, or mere reads, leave a full pool stuck for good: `DEL` and `FLUSHALL` fail | The cause is fixed. A reserve for deletes, and recovery of a wedged pool, [were tried and failed](../../experiments/reserve-for-deletes.patch). [A second try](../../experiments/overdraft-for-deletes.patch), which covers B401 and B402 too, is not fully tested. The drill that it failed was itself wrong |
 | [B263](B263-bullmq-cannot-finish-jobs.md) | BullMQ can finish no job once `removeOnComplete` meets a backlog | Not beyond 130,000 jobs |
 | [B264](B264-short-trim-refused.md) | A capped stream refuses every `XADD`, and a short trim fails where a longer one works | Not for a trim that fits in no way |
 | [B266](B266-group-cannot-be-destroyed.md) | A group with 600,000 pending entries cannot be destroyed | `DELCONSUMER` still has a limit |

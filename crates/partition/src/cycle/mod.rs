@@ -39,8 +39,7 @@ use crate::format::place::Segment;
 use crate::format::root::LogPosition;
 use crate::index::{Checkpoint, Inherited, Pins, Tail};
 use crate::log::Chain;
-use crate::segments::Cursor;
-use crate::segments::RETRY_PAUSE;
+use crate::segments::{Cursor, RETRY_PAUSE};
 use crate::{Error, Partition};
 
 /// What one cycle leaves for the next.
