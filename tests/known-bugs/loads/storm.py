@@ -1,7 +1,7 @@
 """Runs a cluster through random faults, and checks its clients' record for linearizability: BINARY [seed=N] [name=value ...].
 
 The clients are the Go program in record/. Every node gets a network namespace, so it needs root, `ip`, `tc` and `nft`.
-The seed picks the settings that are not given, and `main` lists them. TLS=0 turns TLS off. It exits 1 if a promise looks
+The seed picks the settings that are not given, and `main` lists them. It exits 1 if a promise looks
 broken, and then keeps the logs under TMPDIR. Useful settings:
 
     a hot key with relays   flood=16 compute=5 clients=10 depth=8 groups=300 large=20000 hash_bits=0 pause=5ms
@@ -10,6 +10,10 @@ broken, and then keeps the logs under TMPDIR. Useful settings:
     power cuts              memory_faults=blackout compute_at_once=0
     bad links               memory_faults=slow,narrow,lossy,mtu long=10
     only planned events     gentle=1
+    late writes             cross=1, which starts from the settings in LATE_WRITES
+    mixed releases          older=BINARY, which each start then runs half the time
+
+With cross=1, a write that timed out may undo no later SET or DEL, by any route. No fault may then delay a client's hang-up.
 
 It sends no scans or flushes. Its probe will not follow MOVED to a node that has any cut, which can look like a long wait.
 """
@@ -32,6 +36,26 @@ from harness.libraries import PROJECT, TARGET
 
 PORT = int(os.environ.get("KNOWN_BUGS_PORTS", "24000-24999").split("-")[0])
 SOURCES = [f"10.77.0.{n}" for n in range(200, 208)]
+# Many hasty clients, and fronts that often start beside a frozen memory node. A TLS handshake would hold a first write back.
+LATE_WRITES = dict(
+    tls=0,
+    gateways=2,
+    clients=60,
+    haste="250ms",
+    pause="10ms",
+    spice=0.2,
+    depth=8,
+    groups=3000,
+    size=60,
+    large=20000,
+    skew=1,
+    hot=0.02,
+    gap=0.5,
+    long=3,
+    compute_faults="kill,kill,freeze",
+    gateway_faults="kill,kill,freeze",
+    memory_faults="freeze",
+)
 
 
 def sh(*words: str, text: str | None = None) -> None:
@@ -70,6 +94,8 @@ class Host:
         )
 
     def start(self) -> None:
+        secret = self.world.secret
+        binary = random.choice([self.world.binary, self.world.older or self.world.binary])
         with self.log.open("ab") as log:
             # A machine is known by its boot id. The mount is seen only by this process.
             own_id = [
@@ -86,12 +112,12 @@ class Host:
                 "exec",
                 self.space,
                 *own_id,
-                self.world.binary,
+                binary,
                 *self.words,
                 "--listen",
                 self.address,
                 *self.world.identity,
-                *(self.world.secret if self.words[0] == "compute" else self.world.secret[:2]),
+                *{"compute": secret, "memory": secret[:2], "gateway": secret[2:]}[self.words[0]],
             ]
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         self.frozen = self.leaving = False
@@ -127,16 +153,17 @@ class Host:
 
 
 class World:
-    def __init__(self, binary: str, folder: Path, apart: bool = True) -> None:
+    def __init__(self, binary: str, folder: Path, apart: bool = True, tls: bool = True, older: str = "") -> None:
         """Unless `apart`, the nodes are like containers on one machine."""
-        self.apart = apart
+        self.apart, self.older = apart, older
+        self.gateways: list[Host] = []
         self.binary, self.folder, self.hub = binary, folder, f"storm{os.getpid()}"
         self.spaces, self.memory, self.compute, self.crashes = [self.hub], [], [], []
         self.events: list[tuple[float, str]] = []
         (folder / "secret").write_text(os.urandom(24).hex() + "\n")
         self.secret = ["--secret-file", str(folder / "secret")]
         self.identity = ["--no-tls"]
-        if os.environ.get("TLS", "1") == "1":
+        if tls:
             subprocess.run(
                 ["bash", PROJECT / "scripts/certificates.sh", str(folder / "tls"), "tenure"],
                 check=True,
@@ -187,6 +214,11 @@ class World:
             ]
             self.compute.append(host)
 
+    def add_gateway(self) -> None:
+        host = Host(self, f"g{len(self.gateways)}", 50 + len(self.gateways))
+        host.words = ["gateway", "--cluster", ",".join(node.address for node in self.compute), "--no-password"]
+        self.gateways.append(host)
+
     def tool(self, *words: str, seconds: float = 40) -> subprocess.CompletedProcess[str]:
         command = ["ip", "netns", "exec", self.hub, self.binary, *words, *self.pool, *self.secret]
         try:
@@ -223,7 +255,7 @@ class World:
             self.crashes.append(f"{host.name} exited {host.process.returncode}")
 
     def close(self) -> None:
-        for host in self.memory + self.compute:
+        for host in self.memory + self.compute + self.gateways:
             host.kill()
         for space in self.spaces:
             subprocess.run(["ip", "netns", "del", space])
@@ -293,7 +325,8 @@ class Storm:
         self.w.say(f"mended {host.name}")
 
     def compute_fault(self, host: Host):
-        w, kind = self.w, self.dice.choice(self.o["compute_faults"].split(","))
+        w, kinds = self.w, self.o["gateway_faults" if host in self.w.gateways else "compute_faults"]
+        kind = self.dice.choice(kinds.split(","))
         if not host.up():
             host.kill()
             host.start()
@@ -328,7 +361,7 @@ class Storm:
         elif kind == "cut":
             peers = [h for h in w.compute if h is not host]
             others = self.dice.choice([w.memory, w.memory + peers, w.memory + peers])
-            yield from self.cut(host, others, self.dice.random() < 0.2)
+            yield from self.cut(host, others, self.dice.random() < 0.2 and not self.o["cross"])
         elif kind in ("narrow", "lossy", "mtu"):
             yield from self.degrade(host, kind)
         elif kind == "part":
@@ -428,12 +461,13 @@ class Storm:
     def run(self) -> None:
         w, o, end = self.w, self.o, time.time() + self.o["seconds"]
         running: dict[Host, list] = {}
-        due = {"compute": time.time() + 1, "memory": time.time() + 1.5}
+        due = {"compute": time.time() + 1, "memory": time.time() + 1.5, "gateway": time.time() + 2}
         while (now := time.time()) < end or running:
             self.ending = now >= end
             for role, hosts, most, fault in (
                 ("compute", w.compute, o["compute_at_once"], self.compute_fault),
                 ("memory", w.memory, o["memory_at_once"], self.memory_fault),
+                ("gateway", w.gateways, 1, self.compute_fault),
             ):
                 free = [h for h in hosts if h not in running]
                 if free and now < end and now >= due[role] and len(hosts) - len(free) < most:
@@ -496,17 +530,28 @@ def main() -> int:
         flood=0,
         flood_depth=300,
         crowd=0,
+        tls=1,
+        gateways=0,
+        gateway_faults="kill,freeze,freeze,leave",
+        cross=0,
+        haste="400ms",
+        spice=0,
+        older="",
     )
+    if given.get("cross") == "1":
+        o |= LATE_WRITES
     for name, value in given.items():
         o[name] = value if isinstance(o[name], str) else json.loads(value)
     if o["gentle"]:
-        o |= dict(compute_faults="leave", memory_faults="restart", keep=1)
+        o |= dict(compute_faults="leave", memory_faults="restart", gateway_faults="leave", keep=1)
+    if o["cross"] and {"narrow", "lossy", "mtu"} & set(o["compute_faults"].split(",")):
+        sys.exit("cross=1 needs sound links to the clients: leave narrow, lossy and mtu out of compute_faults")
     if o["copies"] == 1 and "old" in o["memory_faults"]:
         o["memory_faults"] = "restart,restart,freeze,cut"
     print(f"seed {seed}:", " ".join(f"{k}={v}" for k, v in o.items()), flush=True)
     folder = Path(tempfile.mkdtemp(prefix=f"storm-{seed}-"))
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    w, loader = World(binary, folder), None
+    w, loader = World(binary, folder, tls=bool(o["tls"]), older=o["older"]), None
     try:
         init = ["--partitions", str(o["partitions"]), "--copies", str(o["copies"]), "--segment-size", o["segment"]] + [
             "--hash-bits",
@@ -521,7 +566,9 @@ def main() -> int:
             [int(n) for n in o["threads"].split(",")],
             ["--delay", o["delay"]],
         )
-        for host in w.compute:
+        for _ in range(o["gateways"]):
+            w.add_gateway()
+        for host in w.compute + w.gateways:
             host.start()
         if not w.await_status("ok", 20):
             print("the cluster did not start")
@@ -530,7 +577,8 @@ def main() -> int:
         flags = [
             f"-{k.replace('_', '-')}={o[k]}"
             for k in "groups depth size large large_one_in skew hot clients pause partitions deadlines writes flood flood_depth".split()
-        ]
+            + ["cross", "haste", "spice"]
+        ] + [f"-gateway={host.address}" for host in w.gateways]
         with (folder / "result").open("w") as result:
             loader = subprocess.Popen(
                 [
@@ -585,6 +633,8 @@ def main() -> int:
         f"{n} groups are {verdict}" for verdict, n in r["groups"].items() if verdict not in ("ok", "undecided")
     ]
     problems += [f"{name}: {r[name]}" for name in ("unloaded", "unread", "behind_refusal", "hot_wrong") if r[name]]
+    if o["cross"] and not r["abandoned"]:
+        problems.append("no write timed out, so none could be late")
     waits = sorted(r["waits"] or [], key=lambda wait: wait[0] - wait[1])
     mended = w.events[-1][0]
     within = o["copies"] == 2 and o["polite"] and o["memory_at_once"] <= 1
@@ -593,7 +643,7 @@ def main() -> int:
         f"partition {p} waited {b - a:.1f} s from {a - r['began']:.2f}: {str(why)[:500]}" for a, b, p, why in slow[:3]
     ]
     print(
-        f"  {len(w.events)} events, {r['requests']} requests, {r['unknown']} unknown, groups {r['groups']}, longest wait {waits[0][1] - waits[0][0] if waits else 0:.1f} s"
+        f"  {len(w.events)} events, {r['requests']} requests, {r['unknown']} unknown, {r['abandoned']} abandoned, groups {r['groups']}, longest wait {waits[0][1] - waits[0][0] if waits else 0:.1f} s"
     )
     print(
         "  hot key: requests, INCRs acked, value, INCRs sent",
@@ -602,7 +652,8 @@ def main() -> int:
         sum(log.read_text().count("relays changed") for log in folder.glob("c*.log")),
     )
     usual = (
-        ("MOVED", "TRYAGAIN", "CLUSTERDOWN", "queued: CLUSTERDOWN", "cluster conn", "any-key conn", "loyal conn")
+        ("MOVED", "TRYAGAIN", "CLUSTERDOWN", "queued: CLUSTERDOWN")
+        + tuple(f"{kind} conn" for kind in ("cluster", "any-key", "loyal", "gateway", "overwriting"))
         if not o["gentle"]
         else ("MOVED",)
     )

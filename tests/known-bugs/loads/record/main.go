@@ -11,6 +11,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"log"
 	"math"
 	"math/rand"
 	"net"
@@ -39,6 +40,8 @@ var (
 	seconds    = flag.Int("seconds", 300, "the longest run")
 	deadlines  = flag.Bool("deadlines", true, "")
 	sources    = flag.String("sources", "", "local addresses for clients, with commas")
+	spice      = flag.Float64("spice", 0, "the share of scripts that also read TIME, publish, or delete many absent keys")
+	gateways   []string
 	began      = now()
 	stopped    atomic.Bool
 	names      atomic.Uint32
@@ -148,6 +151,8 @@ func somePeer(healthy bool) peer {
 		}
 	}
 }
+
+func someGateway() string { return gateways[rand.Intn(len(gateways))] }
 
 type reply struct {
 	kind  byte
@@ -399,6 +404,20 @@ while at <= #ARGV do
 end
 return out`
 
+// What a script may also do, which changes none of the group's keys.
+var spices = []string{
+	"redis.call('TIME')",
+	"redis.call('PUBLISH', KEYS[1], 'm')",
+	"if redis.call('PUBLISH', KEYS[1], 'm') > 1000 then return 0 end",
+	"for i = 1, 1100 do redis.call('DEL', KEYS[1] .. i) end",
+}
+
+// The script, with a spice before its commands or between them.
+func spiced() string {
+	place := []string{"local out", "local x"}[rand.Intn(2)]
+	return strings.Replace(script, place, spices[rand.Intn(len(spices))]+"\n"+place, 1)
+}
+
 type request struct {
 	g     *group
 	o     *op
@@ -406,10 +425,15 @@ type request struct {
 }
 
 func (g *group) request(out *bytes.Buffer, form byte, verbs ...verb) request {
+	return g.requestOn(out, form, func() uint8 { return uint8(rand.Intn(2)) }, verbs...)
+}
+
+// `whichString` chooses between the two strings, for each command.
+func (g *group) requestOn(out *bytes.Buffer, form byte, whichString func() uint8, verbs ...verb) request {
 	o := &op{form: form}
 	var all [][][]byte
 	for _, v := range verbs {
-		c, w := g.build(v, uint8(rand.Intn(2)))
+		c, w := g.build(v, whichString())
 		o.cmds, all = append(o.cmds, c), append(all, w)
 		o.keys |= c.keys()
 		o.writes = o.writes || v >= vSet
@@ -428,7 +452,11 @@ func (g *group) request(out *bytes.Buffer, form byte, verbs ...verb) request {
 		encode(out, []byte("EXEC"))
 		return request{g, o, len(all) + 1}
 	case 'e':
-		w := words(map[bool]string{true: "EVAL", false: "EVAL_RO"}[o.writes], script, 4, g.key(0), g.key(1), g.key(2), g.key(3), 40000*count(rand.Intn(25) == 0))
+		body := script
+		if o.writes && rand.Float64() < *spice {
+			body = spiced()
+		}
+		w := words(map[bool]string{true: "EVAL", false: "EVAL_RO"}[o.writes], body, 4, g.key(0), g.key(1), g.key(2), g.key(3), 40000*count(rand.Intn(25) == 0))
 		for _, one := range all {
 			w = append(append(w, []byte(itoa(int64(len(one))))), one...)
 		}
@@ -454,7 +482,7 @@ func (g *group) random(out *bytes.Buffer, mayWrite bool) request {
 
 type client struct {
 	id       uint8
-	kind     string // cluster, loyal or any-key
+	kind     string // cluster, loyal, any-key or gateway
 	resp3    bool
 	source   string
 	patience time.Duration
@@ -506,12 +534,15 @@ func (c *client) fetchMap(address string) bool {
 func (c *client) exchange(n *conn, out *bytes.Buffer, all []request) bool {
 	at, served := now(), true
 	n.SetDeadline(time.Now().Add(c.patience))
-	if out.Len() > 30000 {
-		go n.Write(out.Bytes())
-	} else {
+	// A longer pipeline may not fit in the sockets, so its hang-up may be stuck behind it.
+	isWhole := out.Len() <= 30000
+	if isWhole {
 		n.Write(out.Bytes())
+	} else {
+		go n.Write(out.Bytes())
 	}
 	var err error
+	var closed int64
 	refusedKeys := map[*group]*op{}
 	for _, q := range all {
 		o := q.o
@@ -521,6 +552,10 @@ func (c *client) exchange(n *conn, out *bytes.Buffer, all []request) bool {
 		for i := 0; i <= q.extra && err == nil; i++ {
 			if r, err = n.read(); err != nil {
 				note(c.kind + " connection: " + map[bool]string{true: "timed out", false: "closed"}[os.IsTimeout(err)])
+				c.drop(n.address)
+				if *cross && isWhole && os.IsTimeout(err) {
+					closed = now()
+				}
 			} else if i < q.extra && r.kind == '-' {
 				note("queued: " + string(r.text))
 			}
@@ -541,7 +576,7 @@ func (c *client) exchange(n *conn, out *bytes.Buffer, all []request) bool {
 				}
 			} else if o.watched != 0 && r.kind == '_' {
 				o.refused = true
-			} else if earlier := refusedKeys[q.g]; earlier != nil && out.Len() <= 30000 && earlier.keys&o.keys != 0 && (earlier.writes || o.writes) {
+			} else if earlier := refusedKeys[q.g]; earlier != nil && isWhole && (c.kind != "gateway" || out.Len() < 8000) && earlier.keys&o.keys != 0 && (earlier.writes || o.writes) {
 				book.Lock()
 				book.order = append(book.order, fmt.Sprintf("%s %s\n   %v\n   %v", c.kind, q.g.tag, earlier, o))
 				book.Unlock()
@@ -551,14 +586,16 @@ func (c *client) exchange(n *conn, out *bytes.Buffer, all []request) bool {
 			q.g.writing.Add(-1)
 			if o.ret == never {
 				q.g.unknown.Add(1)
+				o.closed = closed
+				abandoned.Add(count(closed != 0))
 			}
 		}
 		q.g.Lock()
 		q.g.ops = append(q.g.ops, o)
 		q.g.Unlock()
 	}
-	if err != nil {
-		c.drop(n.address)
+	if c.kind != "overwriting" {
+		c.overwrite(n.address, all)
 	}
 	return served && err == nil
 }
@@ -605,16 +642,18 @@ func (c *client) round() {
 	if hot {
 		g, mayWrite = current[0].Load(), false
 	}
-	if c.kind != "cluster" && time.Now().After(c.until) {
+	if c.kind != "cluster" && (time.Now().After(c.until) || c.roams()) {
 		c.drop(c.home)
 		p := somePeer(false)
 		c.home, c.until = p.anyKey, time.Now().Add(time.Duration(2+rand.Intn(10))*time.Second)
 		if c.kind == "loyal" {
 			c.home, c.owners = p.address, nil
+		} else if c.kind == "gateway" {
+			c.home = someGateway()
 		}
 	}
-	address := c.home
-	if c.kind != "any-key" {
+	address, takesAnyKey := c.home, c.kind == "any-key" || c.kind == "gateway"
+	if !takesAnyKey {
 		if c.kind == "cluster" {
 			address = somePeer(false).address
 		}
@@ -633,7 +672,7 @@ func (c *client) round() {
 		time.Sleep(10 * time.Millisecond)
 		return
 	}
-	fits := func(g *group) bool { return c.kind == "any-key" || c.owners[g.slot] == address }
+	fits := func(g *group) bool { return takesAnyKey || c.owners[g.slot] == address }
 	served := true
 	if mayWrite && fits(g) && rand.Intn(8) == 0 {
 		served = c.watchOnce(n, g)
@@ -743,7 +782,14 @@ func sweep(groups []*group, patience time.Duration, verbs ...verb) int {
 func main() {
 	flag.Int64Var(&late, "late", late, "how many ms after its deadline a key may be served")
 	flag.Int64Var(&early, "early", early, "how many ms before its deadline a key may vanish")
+	flag.Func("gateway", "a gateway's address; may be repeated", func(address string) error {
+		gateways = append(gateways, address)
+		return nil
+	})
 	flag.Parse()
+	if *cross && *haste < shortestTimeOut {
+		log.Fatalf("-cross needs a -haste of %v or more", shortestTimeOut)
+	}
 	rand.Read(noise)
 	if pem, err := os.ReadFile(*folder + "/tls/ca.pem"); err == nil {
 		trust = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "tenure"}
@@ -778,9 +824,11 @@ func main() {
 	}
 	for i := 0; i < min(*clients, 60); i++ {
 		c := &client{id: uint8(i), kind: []string{"cluster", "any-key", "cluster", "loyal", "any-key"}[i%5], resp3: i%2 == 1, source: from[i%len(from)], conns: map[string]*conn{}}
-		c.patience = []time.Duration{12 * time.Second, 400 * time.Millisecond, 4 * time.Second}[i%3]
+		c.patience = []time.Duration{12 * time.Second, *haste, 4 * time.Second}[i%3]
 		if c.kind == "loyal" {
 			c.patience = 12 * time.Second
+		} else if i%5 == 4 && len(gateways) > 0 {
+			c.kind = "gateway"
 		}
 		done.Add(1)
 		go func() {
@@ -804,12 +852,7 @@ func main() {
 		go func() {
 			defer done.Done()
 			for g := range work {
-				verdict, at, ops := check(g.ops, true)
-				if verdict == "wrong" {
-					if loose, _, _ := check(g.ops, false); loose == "ok" {
-						verdict = "reordered"
-					}
-				}
+				verdict, at, ops := judge(g.ops)
 				book.Lock()
 				if verdicts[verdict]++; verdict != "ok" && verdicts[verdict] <= 10 {
 					fmt.Fprintf(details, "%s: %s, slot %d\n%s", verdict, g.tag, g.slot, explain(g.ops, at, ops))
@@ -828,6 +871,6 @@ func main() {
 	for _, text := range book.order[:min(len(book.order), 20)] {
 		fmt.Fprintln(details, "served behind a refusal:", text)
 	}
-	json.NewEncoder(os.Stdout).Encode(map[string]any{"began": clock(began), "requests": served, "unknown": unknown, "groups": verdicts, "unloaded": unloaded,
+	json.NewEncoder(os.Stdout).Encode(map[string]any{"began": clock(began), "requests": served, "unknown": unknown, "abandoned": abandoned.Load(), "groups": verdicts, "unloaded": unloaded,
 		"unread": unread, "hot_wrong": hotWrong.Load(), "hot": []int64{hotReads.Load(), hotAcked.Load(), hotSeen.Load(), hotSent.Load()}, "behind_refusal": len(book.order), "errors": book.errors, "waits": book.waits})
 }
