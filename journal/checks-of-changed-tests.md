@@ -24,7 +24,7 @@ The first test watches whether the pool is full, while S112 asks whether it is t
 
 ## The promises
 
-Only the table [What no server can prevent](../docs/promises.md#what-no-server-can-prevent) has changed.
+Only the table [What no server can prevent](../docs/promises.md#assumptions) has changed.
 
 | Row | The exception | Its proof |
 |---|---|---|

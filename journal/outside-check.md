@@ -809,7 +809,7 @@ A model that wrote none of the product checked these on four cores of a busy mac
 | Flags and files as people write them | `65813d0` | ACL files, gateways' addresses, `export`, `import`, zones | 88 inputs | **An import from the cluster itself undid writes** ([B193](bugs/B193-import-from-itself.md)). Some errors did not name their cause |
 | Programs of `9493c1a` | `65813d0` | Its own `tests/clients`; its flags, commands, metrics and fields | Six libraries; 345 names | All passed. Only the tools' `TENURE.DIGEST` is gone |
 | Clones made with `move-memory` (B190) | `f2ce0b6` | 21 at random, with a live, empty or no shared node; 36 real moves beside the audit | About 350,000 reads; 355,272 answers | None was wrong, and no real move stopped a node. **Two of three clones made without that command spoilt the original** ([B195](bugs/B195-a-plain-copy-damages-its-original.md)) |
-| Plain copies (B195) | `3b55bae` | 22 whole copies; 8 that kept one of the original's nodes; aliases through faults | 200 keys each; 159,605 answers | The whole copies did no harm. **Five of the other eight gave the original their values,** as [the promises](../docs/promises.md#what-no-server-can-prevent) warn |
+| Plain copies (B195) | `3b55bae` | 22 whole copies; 8 that kept one of the original's nodes; aliases through faults | 200 keys each; 159,605 answers | The whole copies did no harm. **Five of the other eight gave the original their values,** as [the promises](../docs/promises.md#assumptions) warn |
 | Long trims (T14); `expired` ahead of a write | `194dfad` | Beside Valkey, through kills; 16 kinds of command on expired keys | 214 trims; 3,600 keys | Held |
 | Writes that wait for their reads (S25) | `194dfad` | `gateways`, `pipelines`, `hot_reads`, `impatience` | 3,570,151 answers | Held |
 

@@ -11,5 +11,5 @@
 
 ## Checked against Valkey
 
-What is left is [B75's case](B75-timed-out-set-lands-late.md#the-argument-checked), with a pause in place of the slow link. Of two connections that both have requests waiting, a woken node cannot know which was written to first,
-nor that the same client is behind both. `paused_node_replays` pauses the only node for 0.5 s and withholds the hang-up. Valkey 9.1 put the old value back in 3 runs of 3, and not in the control.
+What is left is [B75's case](B75-timed-out-set-lands-late.md#the-argument-checked), with a pause in place of the slow link. A woken node [could tell](../assumptions.md#clients) which of two connections was last written to, but the old write may arrive after the new one,
+and nothing shows that the same client is behind both. `paused_node_replays` pauses the only node for 0.5 s and withholds the hang-up. Valkey 9.1 put the old value back in 3 runs of 3, and not in the control.

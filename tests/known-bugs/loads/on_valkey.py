@@ -1,4 +1,4 @@
-"""Runs the script of a bug that no server can prevent against Valkey: valkey-server SCRIPT [its flags].
+"""Runs the script of a broken assumption, or of a bug that Valkey shares, against Valkey: valkey-server SCRIPT [its flags].
 
 SCRIPT is late_write_lands, leave_cuts_stalled_pipeline, redirect_reorders, watch_commits_unwatched or paused_node_replays.
 These get a Valkey Cluster too: join_gives_errors, leave_on_ipv6, go_quiet_client_after_leave,
