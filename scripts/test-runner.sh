@@ -7,6 +7,9 @@ set -euo pipefail
 
 # Only tests are built into deps/.
 if [[ $1 == */deps/* ]]; then
+    # Cargo can leave out a package, but then builds the rest anew with other features. It cannot leave out a program.
+    program=${1##*/}
+    [[ " ${SKIP_TEST_PROGRAMS:-} " != *" ${program%-*} "* ]] || exit 0
     export RUST_TEST_THREADS=${RUST_TEST_THREADS:-$((($(nproc) + 3) / 4))}
     free_gib=$(df --output=avail --block-size=1G /dev/shm | tail -1)
     # Memory nodes write with O_DIRECT, which tmpfs has had since Linux 6.6.
