@@ -6,4 +6,11 @@
 - **Fix.** `SCRIPT` is checked against the table of commands as it is queued. `EVAL_RO` and `EVALSHA_RO` check the flags before the script starts.
 - **Tests.** The guard `script_checks_differ`, also with `--read-only`.
 - **Cost.** A `#!lua` script for `EVAL_RO` now needs `flags=no-writes`. `SCRIPT HELP` and `SCRIPT DEBUG`, which Tenure lacks, abort a transaction.
-- **Left.** A read-only script may still call `PUBLISH`, `SPUBLISH`, `PFCOUNT`, and `SORT` or `GEORADIUS` without `STORE`, which Valkey refuses there. They change no key in Tenure, and refusing them would break programs that work.
+
+## B511: what a read-only script may call
+
+- **Showed:** `EVAL_RO` could call `PUBLISH`, `SPUBLISH`, `PFCOUNT`, and `SORT` or `GEORADIUS` without `STORE`, which Valkey refuses there. So a user who had only `EVAL_RO` could publish.
+- **Cause:** The check asked whether the call changes a key in Tenure. Valkey asks whether the command may.
+- **Fix:** `Command::only_reads`, which is asked before a message is taken.
+- **Test:** `a_read_only_script_calls_no_command_that_valkey_counts_as_a_write`.
+- **Cost:** Such a script now needs `EVAL`, or the `_RO` form of its command.

@@ -162,6 +162,16 @@ impl Command {
             || matches!(self.action, Action::Server(it) if it.is_stateless() || it == ServerCommand::Publish)
     }
 
+    /// Whether a read-only script may call it. As in Valkey, the command decides, whatever its arguments.
+    pub fn only_reads(&self) -> bool {
+        match self.action {
+            // Valkey's stores its result in the value.
+            Action::Keyed(access, _) => access == Access::Read && self.name != "pfcount",
+            Action::Set | Action::Server(ServerCommand::Publish) => false,
+            Action::Server(_) | Action::Container => true,
+        }
+    }
+
     /// Whether it concerns the keys of the connection's database, without naming any.
     pub fn spans_database(&self) -> bool {
         use ServerCommand::{ClusterScan, DbSize, FlushAll, Keys, RandomKey, Scan};

@@ -41,6 +41,12 @@ pub(crate) enum Failure {
 
 pub(crate) type Outcome<T = ()> = Result<T, Failure>;
 
+/// S140: whether a command's reply is the error for one of Tenure's limits. Each has these words.
+pub fn names_a_limit(reply: &[u8]) -> bool {
+    const WORDS: &[u8] = b" the limit of ";
+    reply.starts_with(b"-ERR ") && reply.windows(WORDS.len()).any(|words| words == WORDS)
+}
+
 /// A [`Failure::Text`].
 macro_rules! failure {
     ($($format:tt)*) => { $crate::failure::Failure::Text(format!($($format)*).into()) };

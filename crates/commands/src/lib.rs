@@ -46,6 +46,7 @@ pub use describe::describe_commands;
 pub use double::double_text;
 pub use events::{Events, key_of_events};
 pub use exported::rebuild;
+pub use failure::names_a_limit;
 pub use glob::{Pattern, PatternTooLong};
 pub use imported::{Unparsed, encode_hash, encode_whole, whole_read};
 pub use key_uses::KeyUse;

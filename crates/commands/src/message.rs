@@ -1,7 +1,7 @@
 //! What is published.
 
 use bytes::Bytes;
-use tenure_resp::{Reply, Request};
+use tenure_resp::{Limits, Reply, Request};
 
 use crate::failure::Outcome;
 use crate::{Call, Events, Scope};
@@ -20,6 +20,22 @@ impl Message {
         let is_sharded =
             request.argument(0).eq_ignore_ascii_case(b"spublish") || request.argument_count() > 3;
         Message { is_sharded, channel, payload }
+    }
+
+    /// A channel is held to its pool's limit on keys, which follows from that on values.
+    pub fn max_channel_bytes(max_value_bytes: usize) -> usize {
+        2 * max_value_bytes.isqrt()
+    }
+
+    /// S140, for a message that leaves only after a save: the error, if its channel's owner would refuse it.
+    pub fn check(request: &Request, max_value_bytes: usize) -> Result<(), String> {
+        let (what, limit) =
+            match (Message::max_channel_bytes(max_value_bytes), Limits::DEFAULT.request_bytes as usize) {
+                (limit, _) if request.argument(1).len() > limit => ("channel's name", limit),
+                (_, limit) if request.argument(2).len() > limit => ("message", limit),
+                _ => return Ok(()),
+            };
+        Err(format!("ERR the {what} is larger than the limit of {limit} bytes"))
     }
 
     /// What has the owner of the channel's slot deliver it. That counts as a write, so it runs at most once.

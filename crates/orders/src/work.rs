@@ -202,8 +202,8 @@ impl Work {
         }
     }
 
-    /// Whether it may write or publish, so that a second run would show. Any script may: a read-only one can publish, and a
-    /// function that could not be looked up may be one that writes.
+    /// Whether it may write or publish, so that a second run would show. Any script may, since a function that could not be
+    /// looked up may be one that writes.
     #[inline(always)]
     pub fn may_have_effect(&self) -> bool {
         self.access() != Access::Read || self.has_script() || self.slot_of_message().is_some()

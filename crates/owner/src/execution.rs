@@ -1,9 +1,7 @@
 //! Applying work to its keys, in slices if it is long.
 
 use bytes::BytesMut;
-use tenure_commands::{
-    Access, Call, Keyspace, Messenger, Sequence, Stopped, answer_time, has_expired_fields,
-};
+use tenure_commands::{Call, Keyspace, Messenger, Sequence, Stopped, answer_time, has_expired_fields};
 use tenure_host::hooks;
 use tenure_orders::news::postscript;
 use tenure_orders::{Escorted, Question, Step, Trailer, Transaction, Work};
@@ -12,12 +10,12 @@ use tenure_scripts::Run;
 
 use crate::keyspace::{StoreKeys, seed};
 
-/// Replies of a transaction that come after this many bytes are replaced by errors.
+/// S140: a transaction that has a step left when its reply is longer than this is undone.
 const TRANSACTION_REPLY_BYTES: usize = 64 << 20;
 /// A read that escorts a write is given up after this many slices, so that it cannot spend the write's budget.
 const ESCORT_SLICES: u32 = 12;
-const REPLY_LEFT_OUT: &[u8] =
-    b"-ERR the command ran, but the transaction's reply is over the limit of 64 MiB\r\n";
+const REPLY_TOO_LONG: &str =
+    "ERR the transaction's reply is larger than the limit of 64 MiB; nothing was changed";
 
 /// How far an execution that takes several slices has come.
 #[derive(Default)]
@@ -31,6 +29,17 @@ pub struct Progress {
     /// Where the step's own reply starts.
     step_start: usize,
     escort: Option<Box<Escort>>,
+}
+
+impl Progress {
+    /// The error, if it has stopped for good. All that it did must then be undone.
+    fn overrun(&self) -> Option<&str> {
+        if self.step_start > TRANSACTION_REPLY_BYTES {
+            Some(REPLY_TOO_LONG)
+        } else {
+            self.script.as_ref()?.overrun()
+        }
+    }
 }
 
 /// The same, for [`Escorted`] work.
@@ -163,14 +172,14 @@ fn run_transaction(
         (*first_key, *step_start) = (transaction.watched.len(), reply.position());
     }
     for step in &transaction.steps[*done..] {
-        let is_over_limit = *step_start > TRANSACTION_REPLY_BYTES;
+        if *step_start > TRANSACTION_REPLY_BYTES {
+            return Err(Stopped);
+        }
         match step {
             Step::Answered(encoded) => reply.raw(encoded),
             Step::Time => answer_time(keys.next_us(), reply),
             Step::Call(call) => {
-                if !is_over_limit || call.access() != Access::Read {
-                    sequence.run(call, keys, *first_key, reply)?;
-                }
+                sequence.run(call, keys, *first_key, reply)?;
                 *first_key += call.key_count();
             }
             Step::Eval(eval) => {
@@ -180,10 +189,6 @@ fn run_transaction(
                     messages.steps.resize(messages.to_pass_back.len(), *done as u32);
                 }
             }
-        }
-        if is_over_limit {
-            reply.rewind(*step_start);
-            reply.raw(REPLY_LEFT_OUT);
         }
         (*done, *step_start) = (*done + 1, reply.position());
     }
@@ -206,7 +211,7 @@ fn in_slices(
         }
         return None;
     }
-    if let Some(error) = progress.script.as_ref().and_then(|script| script.overrun()) {
+    if let Some(error) = progress.overrun() {
         keys.keys.undo();
         keys.boards.messages.take();
         reply.rewind(0);

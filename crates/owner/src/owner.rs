@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use tenure_commands::Message;
 use tenure_host::{TimeSlice, spawn};
 use tenure_orders::gauge::Gauge;
 use tenure_orders::news::{Listening, News};
@@ -86,8 +87,14 @@ pub struct Owner<N: Neighbour> {
 
 impl<N: Neighbour> Owner<N> {
     pub fn start(store: Store<Job<N>>, layout: Layout, neighbour: N) -> Rc<Owner<N>> {
+        let limits = store.limits();
+        assert_eq!(
+            Message::max_channel_bytes(limits.value_bytes),
+            limits.key_bytes,
+            "S140: a checked message is taken"
+        );
         let owner = Rc::new(Owner {
-            max_value_bytes: store.limits().value_bytes,
+            max_value_bytes: limits.value_bytes,
             scratch: Scratch::default(),
             roll: Roll::default(),
             lookups: Default::default(),

@@ -9,7 +9,7 @@ use std::task::Poll;
 use bytes::{Buf, Bytes, BytesMut};
 use tenure_commands::{
     Access, Call, Database, Entry, Keyspace, Message, Messenger, Pages, Rejection, Sequence, ServerCommand,
-    Stopped, Update,
+    Stopped, Update, names_a_limit,
 };
 use tenure_resp::{Protocol, Reply, Request, key_slot};
 use tenure_users::{Check, Denial, Rights};
@@ -40,7 +40,10 @@ pub struct Run {
     /// That command's reply so far, or at the end the script's.
     output: BytesMut,
     has_returned: bool,
-    is_out_of_memory: bool,
+    /// S140: one of its commands has failed for a limit.
+    has_met_limit: bool,
+    /// The error for which it is to be undone.
+    overrun: Option<String>,
     rights: Option<Arc<Rights>>,
     /// Only its first denial is logged.
     was_denied: bool,
@@ -100,6 +103,7 @@ impl Run {
                 self.sequence.run(call, keys, 0, &mut Reply::new(&mut self.output, *protocol))?;
                 self.command = None;
             }
+            self.has_met_limit |= names_a_limit(&self.output);
             match self
                 .script
                 .as_mut()
@@ -116,8 +120,10 @@ impl Run {
                             self.take_on(eval, keys, request, protocol)
                         }
                         Need::Memory => {
-                            self.is_out_of_memory = true;
-                            return Err(Stopped);
+                            let limit = MAX_LIVE_BYTES >> 20;
+                            return self.give_up(&format!(
+                                "ERR the script needs more than the limit of {limit} MiB"
+                            ));
                         }
                     }
                     // A sequence asks for itself.
@@ -126,6 +132,12 @@ impl Run {
                     }
                 }
                 Some(Outcome::Returned(output)) => {
+                    if self.has_met_limit
+                        && eval.access() != Access::Read
+                        && let Some(error) = output.strip_prefix(b"-")
+                    {
+                        return self.give_up(String::from_utf8_lossy(error).trim_end().trim_end_matches('.'));
+                    }
                     (self.script, self.output, self.has_returned) = (None, output, true);
                 }
             }
@@ -144,11 +156,13 @@ impl Run {
     }
 
     /// After [`Stopped`], the error if it cannot go on. The caller must then undo all of the request's changes.
-    pub fn overrun(&self) -> Option<String> {
-        let limit = MAX_LIVE_BYTES >> 20;
-        let error =
-            || format!("ERR the script needs more than the limit of {limit} MiB; nothing was changed");
-        self.is_out_of_memory.then(error)
+    pub fn overrun(&self) -> Option<&str> {
+        self.overrun.as_deref()
+    }
+
+    fn give_up(&mut self, error: &str) -> Result<(), Stopped> {
+        self.overrun = Some(format!("{error}; nothing was changed"));
+        Err(Stopped)
     }
 
     /// Makes it the command to check or to run, or answers it at once.
@@ -192,9 +206,14 @@ impl Run {
                 Err(format!("ERR Unknown command called from script: {name}"))
             }
             Err(rejection) => Err(rejection.to_string()),
+            Ok(call) if eval.access() == Access::Read && !call.command().only_reads() => {
+                Err("ERR Write commands are not allowed from read-only scripts.".into())
+            }
             Ok(call) if call.server_command() == Some(ServerCommand::Publish) => {
-                self.message = Some(Message::of(call.request()));
-                return;
+                match Message::check(call.request(), keys.max_value_bytes()) {
+                    Ok(()) => return self.message = Some(Message::of(call.request())),
+                    Err(error) => Err(error),
+                }
             }
             Ok(call) if call.server_command().is_some() => {
                 return answer_keyless(
@@ -203,9 +222,6 @@ impl Run {
                     || *self.time_us.get_or_init(|| keys.next_us()),
                     &mut Reply::new(&mut self.output, protocol),
                 );
-            }
-            Ok(call) if eval.access() == Access::Read && call.access() != Access::Read => {
-                Err("ERR Write commands are not allowed from read-only scripts.".into())
             }
             Ok(call) => Ok(call),
         };

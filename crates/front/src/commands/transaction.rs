@@ -54,7 +54,10 @@ pub fn queue(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
             Ok(()) => None,
             Err(rejection) => return reject(front, connection, rejection),
         },
-        Some(ServerCommand::Publish) => None,
+        Some(ServerCommand::Publish) => match Message::check(request, front.config.max_value_bytes) {
+            Ok(()) => None,
+            Err(error) => return reject(front, connection, error),
+        },
         Some(command) if command.is_stateless() => None,
         Some(_) => {
             let name = call.command().name;

@@ -29,5 +29,6 @@ mod scanning;
 mod script_times;
 mod scripts;
 mod support;
+mod taking;
 mod threads;
 mod transactions;

@@ -23,7 +23,7 @@ fn no_library_gets_a_refusal_for_which_it_would_repeat_a_write() {
     cluster.fleet.kill(NodeId::Compute(0)).unwrap();
     let (refused, read, write) = (format!("GET {orphan}"), format!("GET {kept}"), format!("INCR {kept}"));
     let (publish, blocked) = (format!("PUBLISH {kept} m"), format!("BLPOP {orphan}jobs 1"));
-    let script = format!("EVAL_RO return(redis.call('publish',KEYS[1],'m')) 1 {kept}");
+    let script = format!("EVAL return(redis.call('publish',KEYS[1],'m')) 1 {kept}");
     let deletion = format!("DEL {kept}gone {}", another_slot_beside(&kept));
     assert_eq!(error_code(&Wire::connect(gateway.address()).call(&refused)), Some("TRYAGAIN"));
 
