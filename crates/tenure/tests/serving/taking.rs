@@ -8,6 +8,7 @@ use tenure_resp::Value;
 use crate::support::*;
 
 const MIB: usize = 1 << 20;
+const TAG: &str = "{tag}";
 const JOB: &str = "the-job";
 
 /// How to store an element, and each way to take it. `@` is the key.
@@ -60,28 +61,28 @@ const EXCESSES: [&str; 14] = [
     "while true do end",
 ];
 
-/// A cluster whose keys are reached at their owner's cluster port, at another node's any-key port, and by a gateway.
+/// A node's cluster port, its any-key port, and a gateway, which forwards. With one node, no stall can move a slot.
 struct Ways {
-    tag: String,
     addresses: [SocketAddr; 3],
     _gateway: Gateway,
     _cluster: Cluster,
+    _any_key: Port,
 }
 
 impl Ways {
     fn start() -> Ways {
-        let mut cluster =
-            Cluster::start_with(|config| (config.compute_nodes, config.memory_bytes) = (1, 256 << 20));
-        let any_key = cluster.add_with_port("--any-key-listen").1;
-        cluster.await_plan();
+        let any_key = Port::reserve(0).unwrap();
+        let mut cluster = Cluster::start_with(|config| {
+            (config.compute_nodes, config.memory_bytes) = (1, 256 << 20);
+            config.compute_flags.extend(["--any-key-listen".into(), any_key.address.to_string()]);
+        });
         let gateway =
             Gateway::start(&mut cluster.fleet, Port::reserve(0).unwrap(), &[], &Default::default()).unwrap();
-        let (owner, mut wire) = (cluster.address(0), cluster.connect(0));
-        let tag =
-            (0..).map(|tag| format!("{{{tag}}}")).find(|tag| wire.named_for(tag) == Some(owner)).unwrap();
-        assert_eq!(wire.call(&format!("SET {tag} {}", "v".repeat(4 * MIB))), ok());
-        assert_eq!(wire.call(&format!("HSET {tag}hash field 1")), Value::Integer(1));
-        Ways { tag, addresses: [owner, any_key, gateway.address()], _gateway: gateway, _cluster: cluster }
+        let mut wire = cluster.connect(0);
+        assert_eq!(wire.call(&format!("SET {TAG} {}", "v".repeat(4 * MIB))), ok());
+        assert_eq!(wire.call(&format!("HSET {TAG}hash field 1")), Value::Integer(1));
+        let addresses = [cluster.address(0), any_key.address, gateway.address()];
+        Ways { addresses, _gateway: gateway, _cluster: cluster, _any_key: any_key }
     }
 
     /// By each way, stores an element for each taker, and sends the pipeline that is made of the takers. Returns the last replies.
@@ -91,7 +92,7 @@ impl Ways {
             for (fill, take) in
                 TAKERS.iter().flat_map(|(fill, takes)| takes.iter().map(move |take| (fill, take)))
             {
-                let key = format!("{}:{}", self.tag, takers.len());
+                let key = format!("{TAG}:{}", takers.len());
                 wire.pipeline(&Vec::from_iter(format!("DEL @ @to|{fill}").replace('@', &key).split('|')))
                     .unwrap();
                 takers.push(take.replace('@', &key));
@@ -108,12 +109,12 @@ impl Ways {
             reply
         })
     }
+}
 
-    fn script(&self, takers: &[String], then: &str) -> String {
-        let calls = takers.iter().map(|take| format!("redis.call('{}'),", take.replace(' ', "','")));
-        let text = format!("local taken = {{{}}} {then} return taken", String::from_iter(calls));
-        format!("EVAL {} 1 {}", text.replace(' ', "\t"), self.tag)
-    }
+fn script(takers: &[String], then: &str) -> String {
+    let calls = takers.iter().map(|take| format!("redis.call('{}'),", take.replace(' ', "','")));
+    let text = format!("local taken = {{{}}} {then} return taken", String::from_iter(calls));
+    format!("EVAL {} 1 {TAG}", text.replace(' ', "\t"))
 }
 
 fn jobs_in(reply: &Value) -> usize {
@@ -158,8 +159,8 @@ fn every_command_that_takes_an_element_is_tried() {
 fn a_script_that_fails_for_a_limit_takes_nothing() {
     let ways = Ways::start();
     for excess in EXCESSES {
-        assert_undone(ways.take_all(|takers| vec![ways.script(takers, excess)]), excess);
-        assert_undone(ways.take_all(|takers| transaction(&[takers, &[ways.script(&[], excess)]])), excess);
+        assert_undone(ways.take_all(|takers| vec![script(takers, excess)]), excess);
+        assert_undone(ways.take_all(|takers| transaction(&[takers, &[script(&[], excess)]])), excess);
     }
 }
 
@@ -168,7 +169,7 @@ fn a_script_that_keeps_to_the_limits_or_catches_their_errors_is_saved() {
     let ways = Ways::start();
     let longest = "redis.call('PUBLISH', string.rep('c', 4096), string.rep('m', 2^24))";
     for then in [longest, "assert(redis.pcall('PUBLISH', string.rep('c', 4097), 'm').err)"] {
-        let replies = ways.take_all(|takers| vec![ways.script(takers, then)]);
+        let replies = ways.take_all(|takers| vec![script(takers, then)]);
         assert!(replies.iter().all(|reply| jobs_in(reply) > 0), "{then}: {replies:?}");
     }
 }
@@ -176,7 +177,7 @@ fn a_script_that_keeps_to_the_limits_or_catches_their_errors_is_saved() {
 #[test]
 fn a_transaction_that_passes_a_limit_takes_nothing() {
     let ways = Ways::start();
-    let reads = |count| vec![format!("GET {}", ways.tag); count];
+    let reads = |count| vec![format!("GET {TAG}"); count];
     assert!(
         ways.take_all(|takers| transaction(&[&reads(15), takers])).iter().all(|reply| jobs_in(reply) > 0)
     );
