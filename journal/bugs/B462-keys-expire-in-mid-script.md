@@ -6,4 +6,4 @@
 - **Fix.** S125: such a script begins again. It finds that out at its end, since beginning again at each such key could take a run for every key.
 - **Tests.** `keys_of_one_deadline_expire_together_for_a_script_that_names_only_one`; the drill `undeclared-keys`, and its sabotage S125.
 - **Cost.** Such a script runs twice.
-- **Left.** By the code, a script with over 1,024 keys can get 0 from `DEL` of a key that expired while it ran, since it keeps nothing of the keys that it passes over (S99). No script shows it.
+- **Left.** A script with over 1,024 keys could still get 0 from `DEL`. That is [B512](B512-wide-script-misses-expired-key.md).

@@ -82,7 +82,8 @@ impl<O: Operation> Run<O> {
         let timing =
             Timing { time, at: now(), origin_ms: Cell::new(None), unix_us: clock.refine(time.latest_ms) };
         let knew_told_time = self.ownership.knows_told_time.get();
-        let lookout = self.with_job(|job| job.work.may_reach()).then(|| self.ownership.lookouts.post());
+        held.reach.lookout =
+            self.with_job(|job| job.work.may_reach()).then(|| self.ownership.lookouts.post());
         let Execution { mut changes, pages, impact, meter, readings, .. } = loop {
             let mut execution = self.execute(&mut held, &timing, &mut spent).await?;
             if !execution.pages.has_missed() {
@@ -93,7 +94,7 @@ impl<O: Operation> Run<O> {
             self.pin(execution.pages.take_missed(), &mut held, 0).await?;
         };
         if !knew_told_time && self.has_stepped_back(readings.first_told_us()).await?
-            || lookout.is_some_and(|it| self.with_job(|job| it.has_seen_any(&job.hashes)))
+            || self.with_job(|job| held.reach.has_changed_since_its_time(&job.hashes))
         {
             return Err(Stop::Behind);
         }

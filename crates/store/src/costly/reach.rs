@@ -9,6 +9,7 @@
 //! S119: it may ask in the same way for a count that another node has. It holds its keys meanwhile.
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::LocalBoxFuture;
@@ -19,6 +20,7 @@ use tenure_partition::{Key, KeyHash, Value};
 use crate::attempt::Held;
 use crate::costly::{Run, Stop};
 use crate::keys::{Change, entry_of, has_ended};
+use crate::later_times::Lookout;
 use crate::pages::extent_in;
 use crate::{Keys, Operation, Refusal, Time};
 
@@ -54,6 +56,8 @@ pub(crate) struct Reach {
     inquiry: Cell<Option<Inquiry>>,
     count: Cell<Option<usize>>,
     time_counting: Duration,
+    /// From when the attempt has read the time.
+    pub lookout: Option<Rc<Lookout>>,
 }
 
 impl Keys<'_> {
@@ -80,6 +84,11 @@ impl Keys<'_> {
 }
 
 impl Reach {
+    /// S125.
+    pub fn has_changed_since_its_time(&self, keys: &[KeyHash]) -> bool {
+        self.lookout.as_ref().is_some_and(|it| it.has_seen_any(keys))
+    }
+
     fn ask_for(&self, name: &[u8], only_to_delete: bool) -> Option<usize> {
         let number = self.numbers.get(name).copied();
         self.wanted.set(number.is_none().then(|| (Key::from_slice(name), only_to_delete)));
@@ -110,6 +119,8 @@ impl<O: Operation> Run<O> {
         } else if only_to_delete
             && (number >= FEW_KEYS || hooks::provoke("store: pass over an absent key early"))
             && self.stays_absent(&key, hash).await?
+            // It may have been alive at this job's time. With a line, it makes the job begin again.
+            && !held.reach.has_changed_since_its_time(&[hash])
         {
             hooks::probe("store: a job passed over an absent key");
             held.reach.absent.set(Some(key));
@@ -120,7 +131,7 @@ impl<O: Operation> Run<O> {
         }
         hooks::probe("store: a job reached for a key");
         held.bytes += KEY_BYTES + 3 * key.len();
-        numbers.insert(key.clone(), number);
+        held.reach.numbers.insert(key.clone(), number);
         if !self.ownership.queues.borrow_mut().lines.widen(self.position, hash, key) {
             return Err(Stop::Behind);
         }

@@ -44,3 +44,19 @@ fn keys_of_one_deadline_expire_together_for_a_script_that_names_only_one() {
         }
     });
 }
+
+/// S99 and S125. The script puts back what it has deleted, so that it can be run until the keys expire.
+#[test]
+fn and_for_one_that_has_so_many_keys_that_it_passes_over_absent_ones() {
+    let widen = "for\ti=1,1100\tdo\tredis.call('EXISTS','{a}other'..i)end;";
+    let delete = "local\tt,n=redis.call('PEXPIRETIME','{a}1'),redis.call('DEL','{a}1','{a}2');";
+    let put_back = "if\tn==2\tthen\tredis.call('MSETEX',2,'{a}1','x','{a}2','x','PXAT',t)end;return(n)";
+    let count = format!("EVAL {widen}{WORK}{delete}{put_back} 1 {{a}}1");
+    beside("GET {a}2", |wire| {
+        for _ in 0..3 {
+            assert_eq!(wire.call("MSETEX 2 {a}1 x {a}2 x PX 150"), Value::Integer(1));
+            let mut counts = std::iter::repeat_with(|| wire.call(&count));
+            assert_eq!(counts.find(|it| *it != Value::Integer(2)), Some(Value::Integer(0)));
+        }
+    });
+}
