@@ -4,7 +4,8 @@
 //! So a receipt that is soon acknowledged is written once, and one that lingers is seldom written again.
 //!
 //! S18: a receipt leaves the pool only if its sender has acknowledged it, or in a batch that saves a *floor* above the time at
-//! which its write was first sent. A repeat from below the floor that has no receipt is never run.
+//! which its write was first sent. A repeat from below the floor that has no receipt is never run. Nor is any,
+//! once a sheet has been damaged.
 //!
 //! S54: while receipts are short of room, writes wait for their senders' acknowledgements, so that no young one is forgotten.
 
@@ -14,7 +15,7 @@ use tenure_host::hooks;
 use tenure_partition::Error;
 
 use super::annex::{Annex, Place};
-use super::sheet::{self, FLOOR_BYTES, HEAD_BYTES, Id, SHEETS, Writes, Written};
+use super::sheet::{self, FLOOR_BYTES, Floor, HEAD_BYTES, Id, SHEETS, Writes, Written};
 use super::{Receipt, Senders, Sending};
 use crate::view::Dependency;
 
@@ -88,7 +89,7 @@ struct Rewrite {
 /// Each receipt is in exactly one pile.
 pub(crate) struct Ledger {
     kept: FxHashMap<Id, Kept>,
-    floor_ms: u64,
+    floor: Floor,
     /// No batch that was saved, or is in flight, has this floor.
     is_floor_unsaved: bool,
     /// What is still needed of each.
@@ -113,16 +114,10 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    /// A damaged sheet may have held the receipt of any write that was first sent before `unknown_until_ms`.
-    pub fn new(
-        sheets: Vec<Result<Option<Bytes>, Error>>,
-        annex: Annex,
-        value_bytes: usize,
-        unknown_until_ms: u64,
-    ) -> Ledger {
+    pub fn new(sheets: Vec<Result<Option<Bytes>, Error>>, annex: Annex, value_bytes: usize) -> Ledger {
         let mut ledger = Ledger {
             kept: FxHashMap::default(),
-            floor_ms: 0,
+            floor: Floor::default(),
             is_floor_unsaved: false,
             sheets: Default::default(),
             stored_bytes: [0; SHEETS],
@@ -138,18 +133,26 @@ impl Ledger {
             wanted: Vec::new(),
             is_attended: false,
         };
-        let mut stored = Vec::new();
+        let (mut stored, mut is_damaged) = (Vec::new(), false);
         for (number, read) in sheets.into_iter().enumerate() {
             let Some(read) = read.transpose() else { continue };
             let decoded = read.ok().and_then(|bytes| Some((bytes.len(), sheet::decode(&bytes)?)));
-            let (bytes, (floor_ms, receipts)) =
-                decoded.unwrap_or((usize::MAX, (unknown_until_ms, Vec::new())));
+            is_damaged |= decoded.is_none();
+            let (bytes, (floor, receipts)) = decoded.unwrap_or((usize::MAX, Default::default()));
             ledger.stored_bytes[number] = bytes;
-            ledger.floor_ms = ledger.floor_ms.max(if hooks::sabotaged("S18.floor") { 0 } else { floor_ms });
+            if !hooks::sabotaged("S18.floor") {
+                ledger.floor.unix_ms = ledger.floor.unix_ms.max(floor.unix_ms);
+                ledger.floor.has_lost |= floor.has_lost;
+            }
             stored.extend(receipts.into_iter().map(|receipt| (number, receipt)));
         }
+        if is_damaged {
+            // That sheet's floor may have been above any of the others' receipts.
+            let ends_ms = stored.iter().map(|(_, (_, first_sent_ms, _))| first_sent_ms.saturating_add(1));
+            ledger.floor = Floor { unix_ms: ends_ms.fold(ledger.floor.unix_ms, u64::max), has_lost: true };
+        }
         // One from below the floor may have been forgotten, and its write run since.
-        stored.retain(|&(_, (_, first_sent_ms, _))| first_sent_ms >= ledger.floor_ms);
+        stored.retain(|&(_, (_, first_sent_ms, _))| first_sent_ms >= ledger.floor.unix_ms);
         for (number, (id, first_sent_ms, receipt)) in stored {
             ledger.kept.entry(id).or_insert_with(|| {
                 ledger.sheets[number].push(id, sheet::length_of(&receipt));
@@ -212,7 +215,7 @@ impl Ledger {
         self.loose.bytes + bytes <= TRIFLING_BYTES
     }
 
-    pub fn find(&mut self, sending: &Sending, senders: &Senders, now_ms: impl Fn() -> u64) -> Earlier {
+    pub fn find(&mut self, sending: &Sending, senders: &Senders) -> Earlier {
         let &Sending { sender, number, is_repeat, .. } = sending;
         let id = (sender, number);
         match self.kept.get(&id) {
@@ -226,8 +229,7 @@ impl Ledger {
                 };
                 Earlier::Told(receipt, batch)
             }
-            // A floor in the future is a damaged sheet's, which may have had the receipt of a sender with any clock.
-            None if is_repeat && time_of(sending).min(now_ms()) < self.floor_ms
+            None if is_repeat && (self.floor.has_lost || time_of(sending) < self.floor.unix_ms)
                 || senders.has_acknowledged(sender, number) =>
             {
                 hooks::probe("store: a write's receipt may have been forgotten");
@@ -306,7 +308,7 @@ impl Ledger {
             .min_by_key(|&sheet| self.sheets[sheet].bytes)
             .expect("each that was filled is over half full");
         self.sheets[sheet].discard_acknowledged(&mut self.kept, senders);
-        let (mut bytes, mut added) = (sheet::begin(self.floor_ms), Pile::default());
+        let (mut bytes, mut added) = (sheet::begin(self.floor), Pile::default());
         for id in &self.sheets[sheet].ids {
             sheet::add(&mut bytes, *id, self.kept[id].first_sent_ms, &self.kept[id].receipt);
         }
@@ -419,10 +421,61 @@ impl Ledger {
     fn forget_before(&mut self, unix_ms: u64) {
         let times = self.kept.values().map(|kept| kept.first_sent_ms);
         let Some(newest_ms) = times.filter(|&first_sent_ms| first_sent_ms < unix_ms).max() else { return };
-        self.floor_ms = self.floor_ms.max(newest_ms + 1);
+        self.floor.unix_ms = self.floor.unix_ms.max(newest_ms + 1);
         self.is_floor_unsaved = true;
         for pile in self.sheets.iter_mut().chain([&mut self.loose, &mut self.staged]) {
             pile.discard(&mut self.kept, |id, kept| kept[&id].first_sent_ms < unix_ms);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    type Sheets = Vec<Result<Option<Bytes>, Error>>;
+
+    fn read(sheets: &Sheets) -> Ledger {
+        Ledger::new(sheets.clone(), Annex::new::<Error>(Ok(None), SHEET_BYTES), SHEET_BYTES)
+    }
+
+    /// Runs a write on an owner of its own, which saves its receipt.
+    fn run(sheets: &mut Sheets, sending: &Sending) {
+        let mut ledger = read(sheets);
+        assert!(matches!(ledger.find(sending, &Senders::default()), Earlier::NotRun));
+        ledger.issue(sending, Written::Whole(Receipt::Reply("done".into())), Dependency::Staged);
+        for (key, bytes) in ledger.launch(&Senders::default(), true) {
+            sheets[usize::from(key[1])] = Ok(bytes);
+        }
+    }
+
+    fn repeat(sheets: &Sheets, sending: Sending) -> Option<Receipt> {
+        match read(sheets).find(&Sending { is_repeat: true, ..sending }, &Senders::default()) {
+            Earlier::Told(receipt, _) => Some(receipt),
+            _ => None,
+        }
+    }
+
+    #[test]
+    fn no_time_ends_the_doubt_about_a_damaged_sheet_and_later_receipts_still_count() {
+        let sent = |sender, first_sent_ms| Sending {
+            sender,
+            number: 0,
+            first_sent_ms,
+            is_repeat: false,
+            answered_below: 0,
+        };
+        for first_sent_ms in [0, 1 << 41, 1 << 62, u64::MAX] {
+            let (lost, later) = (sent(1, first_sent_ms), sent(2, 1 << 40));
+            let mut sheets = vec![Ok(None); SHEETS];
+            assert_eq!(repeat(&sheets, lost), None);
+            run(&mut sheets, &lost);
+            sheets[0] = Ok(Some("rot".into()));
+            assert_eq!(repeat(&sheets, lost), Some(Receipt::Forgotten));
+            run(&mut sheets, &later);
+            assert!(sheets.iter().flatten().flatten().all(|sheet| sheet::decode(sheet).is_some()));
+            assert_eq!(repeat(&sheets, lost), Some(Receipt::Forgotten));
+            assert_eq!(repeat(&sheets, later), Some(Receipt::Reply("done".into())));
         }
     }
 }

@@ -135,22 +135,21 @@ impl<O: Operation> Ownership<O> {
         let ledger = queues.receipts.ledger().ok_or(Delay::Receipts)?;
         let senders = &mut *self.shared.senders.borrow_mut();
         senders.acknowledge(sending.sender, sending.answered_below);
-        let (receipt, dependency) =
-            match ledger.find(&sending, senders, || self.shared.clock.time().latest_ms) {
-                Earlier::Told(receipt, dependency) if !hooks::sabotaged("S18") => (receipt, dependency),
-                Earlier::Unread => {
-                    job.may_have_run = true;
+        let (receipt, dependency) = match ledger.find(&sending, senders) {
+            Earlier::Told(receipt, dependency) if !hooks::sabotaged("S18") => (receipt, dependency),
+            Earlier::Unread => {
+                job.may_have_run = true;
+                return Err(Delay::Receipts);
+            }
+            _ => {
+                job.may_have_run = false;
+                if !ledger.admits(&sending, senders) {
+                    hooks::probe("store: a write waited for room for its receipt");
                     return Err(Delay::Receipts);
                 }
-                _ => {
-                    job.may_have_run = false;
-                    if !ledger.admits(&sending, senders) {
-                        hooks::probe("store: a write waited for room for its receipt");
-                        return Err(Delay::Receipts);
-                    }
-                    return if job.is_wide() { Err(Delay::Costly) } else { Ok(None) };
-                }
-            };
+                return if job.is_wide() { Err(Delay::Costly) } else { Ok(None) };
+            }
+        };
         job.may_have_run = true;
         hooks::probe("store: a write was answered from its receipt");
         let Counters { receipts_replayed, receipts_forgotten, .. } = &self.shared.counters;
@@ -303,9 +302,7 @@ impl<O: Operation> Ownership<O> {
         let mut sheets = join_all(keys.map(|key| self.read_sheet(partition, key))).await;
         let value_bytes = self.shared.site.limits().value_bytes;
         let annex = Annex::new(sheets.pop().expect("its range was read last"), value_bytes);
-        let unknown_until_ms =
-            self.shared.clock.time().latest_ms.saturating_add(RECEIPT_LIFE.as_millis() as u64);
-        Ledger::new(sheets, annex, value_bytes, unknown_until_ms)
+        Ledger::new(sheets, annex, value_bytes)
     }
 
     async fn read_annexed(&self, partition: &Partition, place: Place) -> Receipt {

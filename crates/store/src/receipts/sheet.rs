@@ -13,6 +13,9 @@ pub const SHEETS: usize = 32;
 pub const FLOOR_BYTES: usize = 8;
 pub const HEAD_BYTES: usize = 28;
 
+/// Set in a stored floor. Releases that do not know it see a floor that no repeat is above, which is as safe.
+const HAS_LOST: u64 = 1 << 63;
+
 const REPLY: u8 = 1;
 const REFUSAL: u8 = 2;
 /// With its place in the annex, if it has one. Releases that have no annex ignore that.
@@ -25,6 +28,15 @@ pub type Id = (u64, u64);
 pub type Dated = (Id, u64, Written);
 /// `None` deletes.
 pub type Writes = Vec<(Key, Option<Bytes>)>;
+
+/// Which receipts a partition may have lost.
+#[derive(Clone, Copy, Default)]
+pub struct Floor {
+    /// Those of writes that were first sent before this.
+    pub unix_ms: u64,
+    /// S160: any, since a sheet has been damaged. No clock can tell which writes came after that, so it never ends.
+    pub has_lost: bool,
+}
 
 /// What a sheet has of a receipt.
 pub enum Written {
@@ -56,8 +68,8 @@ pub fn length_of(written: &Written) -> usize {
         }
 }
 
-pub fn begin(floor_ms: u64) -> Vec<u8> {
-    floor_ms.to_le_bytes().into()
+pub fn begin(floor: Floor) -> Vec<u8> {
+    (floor.unix_ms | if floor.has_lost { HAS_LOST } else { 0 }).to_le_bytes().into()
 }
 
 pub fn add(sheet: &mut Vec<u8>, (sender, number): Id, first_sent_ms: u64, written: &Written) {
@@ -75,8 +87,8 @@ pub fn add(sheet: &mut Vec<u8>, (sender, number): Id, first_sent_ms: u64, writte
 }
 
 /// Its floor, and its receipts.
-pub fn decode(mut sheet: &[u8]) -> Option<(u64, Vec<Dated>)> {
-    let (floor_ms, mut receipts) = (sheet.try_get_u64_le().ok()?, Vec::new());
+pub fn decode(mut sheet: &[u8]) -> Option<(Floor, Vec<Dated>)> {
+    let (floor, mut receipts) = (sheet.try_get_u64_le().ok()?, Vec::new());
     while !sheet.is_empty() {
         let mut head = sheet.split_off(..HEAD_BYTES)?;
         let (id, first_sent_ms) = ((head.get_u64_le(), head.get_u64_le()), head.get_u64_le());
@@ -91,5 +103,5 @@ pub fn decode(mut sheet: &[u8]) -> Option<(u64, Vec<Dated>)> {
         };
         receipts.push((id, first_sent_ms, receipt));
     }
-    Some((floor_ms, receipts))
+    Some((Floor { unix_ms: floor & !HAS_LOST, has_lost: floor & HAS_LOST != 0 }, receipts))
 }
