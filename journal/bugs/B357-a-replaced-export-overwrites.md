@@ -24,4 +24,4 @@ A key with a deadline at the destination, watched by each transaction, would nee
 **Tests.** The guards `paused_export_lands_late`, in three forms.
 
 **Cost.** Three more commands for each transaction, in the same round trips. A scan of the standby may show one `tenure:loading:` key for each connection, and a killed export leaves those for up to 30 s.
-A destination of 65813d0e cannot check the deadline, so its libraries are unguarded until it is upgraded.
+A destination of 65813d0e cannot check the deadline, which was [B506](B506-export-to-older-cluster.md).

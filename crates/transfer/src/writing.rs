@@ -10,7 +10,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use tenure_resp::{Value, key_slot};
 
@@ -124,10 +124,11 @@ pub(crate) fn change_catalog(cluster: &mut Cluster, command: &[&[u8]]) -> Result
         let end_ms = time_of(cluster)? + cluster.permit.left()?.unwrap_or_default().as_millis() as i64;
         match cluster.ask(&[command, &[b"TENURE.BEFORE", end_ms.to_string().as_bytes()]].concat())? {
             Value::Error(text) if text.starts_with(b"LATE") => {}
-            Value::Error(text) if UNKNOWN_OPTION.iter().any(|start| text.starts_with(start)) => break,
+            Value::Error(text) if UNKNOWN_OPTION.iter().any(|start| text.starts_with(start)) => bail!(
+                "the cluster that is being written is too old to refuse a late change of functions or settings; upgrade it first"
+            ),
             reply => return Ok(reply),
         }
     }
-    cluster.permit.check()?;
     cluster.ask(command)
 }

@@ -13,6 +13,7 @@ use tenure_conformance::{Connection, Server};
 use tenure_fleet::{Client, Config, Fleet, NodeId, Port};
 use tenure_resp::Value;
 
+use crate::follow::Follower;
 use crate::{Cluster, TENURE, assert_ends};
 
 const KEYS: [&str; 3] = ["{trip}a", "{trip}b", "{trip}c"];
@@ -24,18 +25,24 @@ type Lost = (TcpStream, Vec<u8>, Sender<()>);
 
 /// One node, which clients reach through a relay. That keeps back the first writes, and breaks their sender's connection.
 fn behind_a_relay(lost: Option<Sender<Lost>>) -> (Cluster, Held) {
+    let held = Held::default();
+    let holder = held.clone();
+    (behind(move |relay, node| carry_all(&relay, node, &holder, lost)), held)
+}
+
+fn behind(run_relay: impl FnOnce(TcpListener, SocketAddr) + Send + 'static) -> Cluster {
     let (directory, any_key) = (TempDir::new().unwrap(), Port::reserve(0).unwrap());
     let mut fleet =
         Fleet::start(Config { compute_nodes: 0, ..Config::new(TENURE, directory.path()) }).unwrap();
-    let (relay, held) = (TcpListener::bind("127.0.0.1:0").unwrap(), Held::default());
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
     let (advertised, any_key_address) =
         (relay.local_addr().unwrap().to_string(), any_key.address.to_string());
     let node =
         fleet.add_compute_with(&["--advertise", &advertised, "--any-key-listen", &any_key_address]).unwrap();
-    let (node, holder) = (fleet.address(node).unwrap(), held.clone());
-    thread::spawn(move || carry_all(&relay, node, &holder, lost));
+    let node = fleet.address(node).unwrap();
+    thread::spawn(move || run_relay(relay, node));
     await_ready(&mut fleet, node);
-    (Cluster { fleet, any_key, directory }, held)
+    Cluster { fleet, any_key, directory }
 }
 
 fn await_ready(fleet: &mut Fleet, node: SocketAddr) {
@@ -127,6 +134,43 @@ fn a_write_that_export_had_begun_lands_on_no_later_one() {
     thread::spawn(move || carry_all(&relay, server, &holder, None));
     assert_ends(&source.run(&["export", "--to", &to, "--overwrite"]), 1, "incomplete");
     assert_late_writes_change_nothing(standby.connect(), &held);
+}
+
+/// Makes the node answer as a release that does not know `TENURE.BEFORE`.
+fn carry_without_deadlines(mut near: TcpStream, node: SocketAddr) -> io::Result<()> {
+    let (mut far, mut chunk) = (TcpStream::connect(node)?, vec![0; 1 << 16]);
+    let (mut replies, mut back) = (far.try_clone()?, near.try_clone()?);
+    thread::spawn(move || io::copy(&mut replies, &mut back));
+    while let length @ 1.. = near.read(&mut chunk)? {
+        if let Some(at) = chunk[..length].windows(13).position(|word| word == b"TENURE.BEFORE") {
+            chunk[at] = b'?';
+        }
+        far.write_all(&chunk[..length])?;
+    }
+    far.shutdown(Shutdown::Both)
+}
+
+/// S86.
+#[test]
+fn an_export_changes_no_library_or_setting_of_a_cluster_that_could_not_refuse_a_late_change() {
+    let library = "#!lua name=words\nredis.register_function('word', function() return 1 end)";
+    let changes = [
+        (&["FUNCTION", "LOAD", library][..], "FUNCTION LIST"),
+        (&["CONFIG", "SET", "notify-keyspace-events", "KEA"], "CONFIG GET notify-keyspace-events"),
+    ];
+    for (change, look) in changes {
+        let source = Cluster::start(1);
+        let standby = behind(|relay, node| {
+            for near in relay.incoming().flatten() {
+                thread::spawn(move || carry_without_deadlines(near, node));
+            }
+        });
+        Client::connect(source.any_key.address).unwrap().call(change).unwrap();
+        let (before, to) = (standby.connect().say(look), standby.fleet.address(NodeId::Compute(0)).unwrap());
+        Follower::spawn(&mut source.command(&["export", "--follow", "--to", &to.to_string()]))
+            .ends(1, "upgrade it");
+        assert_eq!(standby.connect().say(look), before);
+    }
 }
 
 #[test]
