@@ -1,8 +1,8 @@
 """Runs the script of a broken assumption, or of a bug that Valkey shares, against Valkey: valkey-server SCRIPT [its flags].
 
 SCRIPT is late_write_lands, leave_cuts_stalled_pipeline, redirect_reorders, watch_commits_unwatched or paused_node_replays.
-These get a Valkey Cluster too: join_gives_errors, leave_on_ipv6, go_quiet_client_after_leave,
-overlapping_leave_fails_node_redis and rs_redirect_publishes_twice.
+These get a Valkey Cluster too: join_gives_errors, leave_on_ipv6, go_quiet_client_after_leave and
+overlapping_leave_fails_node_redis.
 The exit status is the script's, so 1 means that Valkey has the bug too. Valkey syncs every write.
 """
 
@@ -27,7 +27,7 @@ IS_ELASTIC = SCRIPT in (
     "go_quiet_client_after_leave",
     "overlapping_leave_fails_node_redis",
 )
-IS_CLUSTER = IS_ELASTIC or SCRIPT in ("redirect_reorders", "rs_redirect_publishes_twice")
+IS_CLUSTER = IS_ELASTIC or SCRIPT == "redirect_reorders"
 # Valkey exits at SIGTERM, so the notice that a load balancer needs is given before that.
 NOTICE = 10
 

@@ -78,12 +78,10 @@ pub fn keeps(front: &Front, connection: &Connection, slot: u16, work: &Work) -> 
 }
 
 /// S120: a library that sends a whole pipeline again for one redirect must not find part of it done. Its pipelines have one
-/// slot, so a sharded message is redirected if its slot has been, and otherwise keeps the slot here, as a write does.
+/// slot, which is also that of any channel in them, sharded or not. So a message is redirected if its slot has been, and
+/// otherwise keeps the slot here, as a write does.
 pub fn redirect_of_message(front: &Front, connection: &Connection, message: &Message) -> Option<Bytes> {
-    if !message.is_sharded
-        || connection.port != Port::Cluster
-        || !connection.has(Quirk::ResendsAroundRefusals)
-    {
+    if connection.port != Port::Cluster || !connection.has(Quirk::ResendsAroundRefusals) {
         return None;
     }
     let (slot, burst) = (key_slot(&message.channel), &connection.burst);

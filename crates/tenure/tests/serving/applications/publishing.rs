@@ -129,7 +129,7 @@ fn such_a_library_gets_no_message_from_both_owners_just_after_a_move() {
 
 /// S120.
 #[test]
-fn a_pipeline_with_a_sharded_message_is_redirected_whole_or_not_at_all() {
+fn a_pipeline_with_a_message_is_redirected_whole_or_not_at_all() {
     let mut cluster = Cluster::start(2, 1);
     cluster.wait_until_all_have_slots();
     let mut key = None;
@@ -137,12 +137,16 @@ fn a_pipeline_with_a_sharded_message_is_redirected_whole_or_not_at_all() {
         key = (0..64).find(|key| moved_to(&cluster.connect(0).call(&format!("GET {key}"))).is_some());
         key.is_some()
     });
-    let [write, message] = ["SET", "SPUBLISH"].map(|name| format!("{name} {} 1", key.unwrap()));
-    for (pipeline, are_redirected) in [([&write, &message], true), ([&message, &write], false)] {
-        let mut wire = cluster.connect(0);
-        wire.call("CLIENT SETINFO LIB-NAME redis-rs");
-        let replies = wire.pipeline(&pipeline).unwrap();
-        assert!(replies.iter().all(|it| error_code(it) == are_redirected.then_some("MOVED")), "{replies:?}");
+    let [write, plain, sharded] =
+        ["SET", "PUBLISH", "SPUBLISH"].map(|name| format!("{name} {} 1", key.unwrap()));
+    for message in [&plain, &sharded] {
+        for (pipeline, are_redirected) in [([&write, message], true), ([message, &write], false)] {
+            let mut wire = cluster.connect(0);
+            wire.call("CLIENT SETINFO LIB-NAME redis-rs");
+            let replies = wire.pipeline(&pipeline).unwrap();
+            let code = are_redirected.then_some("MOVED");
+            assert!(replies.iter().all(|it| error_code(it) == code), "{pipeline:?}: {replies:?}");
+        }
     }
 }
 
