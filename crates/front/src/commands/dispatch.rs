@@ -16,7 +16,7 @@ use crate::client::{Connection, Role};
 use crate::latency::Timing;
 use crate::state::Front;
 use crate::{news, replies};
-use tenure_orders::{OPERATION_BYTES, Work};
+use tenure_orders::OPERATION_BYTES;
 
 #[cold]
 pub fn reject_malformed(front: &Front, connection: &Rc<Connection>, error: ParseError) {
@@ -107,17 +107,8 @@ fn run_any(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
             format_args!("ERR Can't execute '{name}': only {allowed} are allowed in this context"),
         );
     }
-    if databases::awaits_note(front, &call) {
-        return databases::park(front, connection, call);
-    }
     if is_queueing && !matches!(command, Some(Discard | Exec | Quit | Reset)) {
         return transaction::queue(front, connection, call);
-    }
-    if command.is_none()
-        && let Some(error) = databases::obstacle_to_call(front, &call)
-        && let Ok(slot) = call.slot()
-    {
-        return keyed::turn_down(front, connection, slot, &Work::Call(call), error);
     }
     match command {
         None if spanning::applies(connection, &call) => {

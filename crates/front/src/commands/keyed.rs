@@ -7,7 +7,7 @@ use tenure_commands::{Access, Call};
 use tenure_host::{hooks, random_below};
 
 use super::common::{Replied, cross_slot};
-use super::{databases, pipelines};
+use super::pipelines;
 use crate::channel::can_share;
 use crate::client::{BEHIND_A_REFUSAL, Connection, EVERY_SLOT, Port, Quirk, Ticket};
 use crate::fate::Fate;
@@ -30,10 +30,7 @@ pub fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
 
 /// Redirects the client, or takes the work on. Work that is taken on follows its partition wherever that goes.
 pub fn admit(front: &Rc<Front>, connection: &Rc<Connection>, slot: u16, request_bytes: usize, work: Work) {
-    match databases::obstacle_to(front, &work) {
-        Some(error) => turn_down(front, connection, slot, &work, error),
-        None => take_on(front, connection, slot, request_bytes, work),
-    }
+    take_on(front, connection, slot, request_bytes, work);
 }
 
 /// In place of [`admit`], for work that `error` has stopped before it could be taken on.

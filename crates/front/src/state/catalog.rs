@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tenure_commands::{Database, Events};
+use tenure_commands::Events;
 use tenure_host::Signal;
 use tenure_resp::parse_integer;
 use tenure_scripts::Functions;
@@ -42,17 +42,6 @@ pub fn version_in(field: Option<&Bytes>) -> u64 {
     field.and_then(|text| parse_integer(text)).unwrap_or(0) as u64
 }
 
-/// S64: how far this front has come in noting a database in the catalog.
-#[derive(Clone, Default, PartialEq)]
-pub enum Note {
-    #[default]
-    Unwanted,
-    Begun,
-    /// It is being tried again. Meanwhile the database's writes get this error.
-    Failed(Bytes),
-    Saved,
-}
-
 #[derive(Default)]
 pub struct CatalogCopy {
     pub latest: RefCell<Rc<Catalog>>,
@@ -65,7 +54,4 @@ pub struct CatalogCopy {
     /// The version of the setting for events that the owners of all subscribers' topics had in time.
     pub followed_events: Cell<u64>,
     pub has_followed: Signal,
-    /// For each database, by its number.
-    pub notes: RefCell<[Note; Database::COUNT as usize]>,
-    pub was_noted: Signal,
 }

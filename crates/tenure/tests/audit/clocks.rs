@@ -91,6 +91,11 @@ fn assert_lifetimes_are_kept(trial: &mut Trial, keys: &[String]) {
     }
 }
 
+/// `DBSIZE` would not do, since it deletes the expired keys that it lists.
+fn expired_keys(trial: &Trial) -> u64 {
+    trial.compute_nodes().into_iter().map(|node| trial.reading(node, "expired_keys")).sum()
+}
+
 fn key_count(trial: &Trial) -> Option<usize> {
     let count = |node| match trial.connect(node).call(&["DBSIZE"]) {
         Ok(Reply::Integer(count)) => Some(count as usize),
@@ -111,8 +116,10 @@ fn a_node_whose_clock_jumps_is_outvoted_and_reported() {
         assert!(tells_time_with_skew(&trial, Compute(0), 0));
 
         lasting.extend(set_keys(&mut trial, &format!("{node}{skew}"), "EX", LIFETIME_SECONDS));
-        set_keys(&mut trial, "brief", "PX", 50);
-        until("keys expire unread", || key_count(&trial) == Some(lasting.len()));
+        let expired_before = expired_keys(&trial);
+        let brief = set_keys(&mut trial, "brief", "PX", 50).len() as u64;
+        until("keys expire unread", || expired_keys(&trial) == expired_before + brief);
+        until("the others are left", || key_count(&trial) == Some(lasting.len()));
         assert_lifetimes_are_kept(&mut trial, &lasting);
         jump(&trial, node, 0);
         until("the report is withdrawn", || trial.reading(Compute(0), "clocks_wrong") == 0);

@@ -64,11 +64,20 @@ impl Script {
     async fn expect_keys_to_last_their_lifetime(&mut self) -> Result<(), String> {
         sleep(LIFETIME - MARGIN * 2).await;
         self.expect_keys(2, "before their deadline").await?;
+        let expired_before = self.expired_keys().await?;
         sleep(MARGIN * 3).await;
-        match self.call("DBSIZE").await? {
-            Value::Integer(0) => self.expect_keys(0, "after their deadline").await,
-            left => Err(format!("{left:?} keys that nobody reads have outlived their deadline")),
+        match self.expired_keys().await? - expired_before {
+            2 => self.expect_keys(0, "after their deadline").await,
+            deleted => Err(format!("of 2 keys that nobody reads, {deleted} were deleted at their deadline")),
         }
+    }
+
+    /// `DBSIZE` would not do, since it deletes the expired keys that it lists.
+    async fn expired_keys(&mut self) -> Result<u64, String> {
+        let info = self.call("INFO stats").await?;
+        let count =
+            || info.as_text()?.lines().find_map(|line| line.strip_prefix("expired_keys:")?.parse().ok());
+        count().ok_or_else(|| format!("INFO has no count of expired keys: {info:?}"))
     }
 }
 

@@ -95,9 +95,9 @@ fn database_0_is_counted_alone_while_others_are_begun_and_written() {
     }
 }
 
-/// S64. The pool has one copy, so the catalog is out of reach for as long as its memory node is frozen.
+/// The pool has one copy, so the catalog is out of reach for as long as its memory node is frozen.
 #[test]
-fn a_database_gets_no_key_until_it_has_been_noted() {
+fn a_databases_first_write_needs_no_catalog() {
     let Takeover { mut cluster, .. } = Takeover::prepare(Duration::ZERO);
     let gateway =
         Gateway::start(&mut cluster.fleet, Port::reserve(0).unwrap(), &[], &Default::default()).unwrap();
@@ -107,13 +107,6 @@ fn a_database_gets_no_key_until_it_has_been_noted() {
         Wire::connect(gateway.address()).pipeline(&[&[&*select], commands].concat()).unwrap().pop().unwrap()
     };
     cluster.fleet.freeze(NodeId::Memory(home(16).into())).unwrap();
-    for write in [&["SET a 1"][..], &["MULTI", "SET a 1", "EXEC"], &["EVAL redis.call('SET','a',1) 0"]] {
-        assert_eq!(error_code(&last_reply(write)), Some("TRYAGAIN"), "{write:?}");
-    }
-    eventually("it is read, and deleted from", || {
-        last_reply(&["GET a"]) == Value::Null && last_reply(&["DEL a"]) == Value::Integer(0)
-    });
-    cluster.fleet.thaw(NodeId::Memory(home(16).into())).unwrap();
     eventually("it is written", || last_reply(&["SET a 1"]) == ok());
 }
 
