@@ -37,6 +37,11 @@ for protocol in (2, 3):
     assert client.set("{trip}fare", 20, ifeq="16") and not client.set("{trip}fare", 30, ifeq="16")
 
     assert set(client.scan_iter(match="driver:*", count=100)) == set(keys)
+    for key in (f"{{rider:{number}}}:session" for number in range(12)):
+        client.set(key, "open")
+        pattern, owner = key.replace("session", "*"), client.get_node_from_key(key)
+        assert list(client.scan_iter(match=pattern, target_nodes=owner)) == [key]
+        assert set(client.scan_iter(match=pattern)) == {key}
     cursor, listed = client.execute_command("CLUSTERSCAN", "0")
     while cursor != "0":
         cursor, page = client.execute_command("CLUSTERSCAN", cursor, "MATCH", "driver:*", "COUNT", 100)

@@ -30,6 +30,8 @@ pub enum Quirk {
     ScansFromFirstSlot,
     /// It scans nodes in the map's order, and skips one that has gone. `a_library_that_skips_departed_nodes`.
     ScansInOrder,
+    /// Its scan asks every node, even for one hash tag, so few need list that. `a_scan_for_one_hash_tag`.
+    ScansEveryNode,
     /// It scans a node on one connection, and uses the keys on others. `keys_that_a_pool_has_listed`.
     ScansByPool,
     /// It drops a node whose connection ends, and fetches no map. `a_library_that_drops_a_living_lister`.
@@ -54,12 +56,19 @@ pub const NAMELESS_GO_REDIS: &str = "nameless go-redis";
 pub const NAMELESS_REDIS_RS: &str = "nameless redis-rs";
 
 /// A library has the first row that its name begins with.
-const LIBRARIES: [(&[&str], &[Quirk]); 11] = [
+const LIBRARIES: [(&[&str], &[Quirk]); 12] = [
     (
         &["redis-py"],
-        &[HasFewTries, ResendsWholePipelines, TimesEachReply, KnowsOnlyLoading, SelectsOnOneNode],
+        &[
+            HasFewTries,
+            ResendsWholePipelines,
+            TimesEachReply,
+            KnowsOnlyLoading,
+            SelectsOnOneNode,
+            ScansEveryNode,
+        ],
     ),
-    (&["valkey-py"], &[HasFewTries, ResendsWholePipelines, TimesEachReply, KnowsOnlyLoading]),
+    (&["valkey-py"], &[HasFewTries, ResendsWholePipelines, TimesEachReply, KnowsOnlyLoading, ScansEveryNode]),
     (
         &["go-redis"],
         &[
@@ -74,12 +83,16 @@ const LIBRARIES: [(&[&str], &[Quirk]); 11] = [
     (&[NAMELESS_GO_REDIS], &[ResendsBehindRefusals]),
     (&[NAMELESS_REDIS_RS], &[ResendsAroundRefusals]),
     (&[IOREDIS, "iovalkey"], &[ScattersRedirects, ForgetsNodes, SendsScriptsOnce]),
-    (&["node-redis"], &[ScattersRedirects, ScansInOrder, FailsLeaversRequests, PipelinesBySlot]),
-    (&["glide"], &[ScattersRedirects, ScansFromFirstSlot]),
+    (
+        &["node-redis"],
+        &[ScattersRedirects, ScansInOrder, ScansEveryNode, FailsLeaversRequests, PipelinesBySlot],
+    ),
+    (&["glide"], &[ScattersRedirects, ScansFromFirstSlot, ScansEveryNode]),
     (&[BLOCKING_REDIS_RS], &[AsksWhereRedirected, PipelinesByNode, ResendsAroundRefusals]),
     (&["redis-rs"], &[AsksWhereRedirected, ResendsAroundRefusals]),
+    (&["lettuce"], &[ScansEveryNode]),
     // These are here so as not to be taken for a renamed GLIDE or redis-rs.
-    (&["coredis", "jedis", "lettuce", "rueidis"], &[]),
+    (&["coredis", "jedis", "rueidis"], &[]),
 ];
 /// A program can give GLIDE or redis-rs any name.
 const OF_OTHER_NAMES: &[Quirk] = &[ScansFromFirstSlot, ResendsAroundRefusals];

@@ -10,6 +10,7 @@ use tenure_commands::Call;
 use tenure_resp::{SLOT_COUNT, key_slot};
 
 use super::common::{Replied, SYNTAX_ERROR};
+use super::keyspace::tagged::slot_of_matches;
 use super::pages;
 use super::pages::{Position, Query, View};
 use crate::client::Connection;
@@ -70,7 +71,7 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
     if connection.session.borrow().has_selected() {
         return Err(front.encode_error("ERR CLUSTERSCAN lists only database 0; use SCAN"));
     }
-    let only = chosen.or(query.pattern_text().and_then(slot_of_pattern));
+    let only = chosen.or(query.pattern_text().and_then(slot_of_matches));
     if request.argument(1) == b"0" {
         return answer(Some(Cursor { slot: only.unwrap_or(0), hash: 0 }), &[]);
     }
@@ -98,13 +99,6 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
     answer(next.map(cursor_at), &keys)
 }
 
-/// The slot of every key that can match, if the pattern spells out a hash tag before its first wildcard.
-fn slot_of_pattern(pattern: &[u8]) -> Option<u16> {
-    let literal = pattern.split(|byte| b"*?[\\".contains(byte)).next()?;
-    let after_brace = &literal[literal.iter().position(|&byte| byte == b'{')? + 1..];
-    (after_brace.iter().position(|&byte| byte == b'}')? > 0).then(|| key_slot(literal))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -118,14 +112,6 @@ mod tests {
                 (key_slot(text.as_bytes()), read("ours"), read("theirs")),
                 (slot, Some((slot, 7)), Some((slot, 0)))
             );
-        }
-    }
-
-    #[test]
-    fn only_a_whole_literal_tag_confines_a_pattern() {
-        assert_eq!(slot_of_pattern(b"trip:{7}:*"), Some(key_slot(b"7")));
-        for pattern in ["*{7}", "{7*}", "{}{7}*", "{[78]}", "\\{7}", "trip"] {
-            assert_eq!(slot_of_pattern(pattern.as_bytes()), None, "{pattern}");
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Commands over many partitions, which cluster clients send to every node in turn.
 
+pub mod tagged;
+
 use std::cell::RefCell;
 use std::rc::Rc;
 
@@ -46,8 +48,8 @@ fn is_mapped_here(front: &Front, partition: PartitionId) -> bool {
 pub async fn count(front: &Rc<Front>, connection: &Connection, _: &Call) -> Replied {
     let database = connection.session.borrow().database;
     if let Some(partition) = databases::partition_of(front, database) {
-        let count =
-            another_lists(front, connection).and_then(|_| databases::count_in(front, partition, database));
+        let count = another_lists(front, connection, b"*")
+            .and_then(|_| databases::count_in(front, partition, database));
         let reply = count.map_ok(|count| encode(front, connection, |reply| reply.integer(count)));
         return in_order(front, connection, false, |_| true, reply).await;
     }
@@ -123,25 +125,37 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
     let from = parse_cursor(request.argument(1)).ok_or_else(|| front.encode_error("ERR invalid cursor"))?;
     let query = Query::parse(front, request, |_, _| Err(SYNTAX_ERROR))?;
     let has_begun = from.partition != 0 || from.hash != 0;
-    if !has_begun && another_lists(front, connection).await? {
+    let pattern = query.pattern_text().unwrap_or(b"*");
+    if !has_begun && another_lists(front, connection, pattern).await? {
         return Ok(pages::reply(front, connection, None, &[]));
     }
     let database = connection.session.borrow().database;
-    let (keys, next) = query
-        .walk(front, &View::of(connection), pages::partitions_of(front, database, from.partition), from)
-        .await?;
+    let partitions = tagged::partitions_matching(front, database, pattern, from.partition);
+    let (keys, next) = query.walk(front, &View::of(connection), partitions, from).await?;
     if !keys.is_empty() {
         front.sweepers.note_page(connection);
     }
     Ok(pages::reply(front, connection, next.map(cursor_text), &keys))
 }
 
-/// Every map names a lister. But a client that forgets nodes may keep any one.
-pub async fn another_lists(front: &Front, connection: &Connection) -> Result<bool, Bytes> {
+/// Whether the client may ask no other node. One that forgets nodes may keep any one. S151: a pattern with a hash tag goes
+/// to its slot's node in the client's map, which may be of any age.
+fn may_ask_only_here(front: &Front, connection: &Connection, pattern: &[u8]) -> bool {
+    let serves = |slot| {
+        is_mapped_here(front, front.layout.partition_of(slot))
+            || front.placement.routes().relays(slot).contains(&front.config.id)
+    };
+    connection.has(Quirk::ForgetsNodes)
+        || tagged::slot_addressed(pattern)
+            .is_some_and(|slot| !connection.has(Quirk::ScansEveryNode) || serves(slot))
+}
+
+/// Every map names a lister.
+pub async fn another_lists(front: &Front, connection: &Connection, pattern: &[u8]) -> Result<bool, Bytes> {
     let partition = databases::partition_of(front, connection.session.borrow().database);
     match partition {
         _ if connection.port != Port::Cluster => Ok(false),
-        None => Ok(!connection.has(Quirk::ForgetsNodes) && !front.backend.lists_keys().await),
+        None => Ok(!may_ask_only_here(front, connection, pattern) && !front.backend.lists_keys().await),
         Some(partition) if is_mapped_here(front, partition) || connection.has(Quirk::SelectsOnOneNode) => {
             Ok(false)
         }

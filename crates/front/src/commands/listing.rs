@@ -11,6 +11,7 @@ use tenure_orders::PartitionId;
 
 use super::common::{Replied, encode};
 use super::keyspace::another_lists;
+use super::keyspace::tagged::partitions_matching;
 use super::pages::{Position, View, partitions_of, read_page};
 use crate::client::Connection;
 use crate::state::Front;
@@ -24,8 +25,9 @@ const CANDIDATES: u32 = 16;
 
 /// `KEYS`: a whole `SCAN`, so a node lists all keys or none.
 pub async fn keys(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
-    let pattern = Pattern::new(call.request().argument(1)).map_err(|error| front.encode_error(error))?;
-    if another_lists(front, connection).await? {
+    let text = call.request().argument(1);
+    let pattern = Pattern::new(text).map_err(|error| front.encode_error(error))?;
+    if another_lists(front, connection, text).await? {
         return Ok(encode(front, connection, |reply| reply.array(0)));
     }
     let pages_of = |partition| {
@@ -36,8 +38,8 @@ pub async fn keys(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
         }))
     };
     let view = &View::of(connection);
-    let mut pages =
-        stream::iter(partitions_of(front, view.database, 0)).flat_map_unordered(PARTITIONS_AT_ONCE, pages_of);
+    let partitions = partitions_matching(front, view.database, text, 0);
+    let mut pages = stream::iter(partitions).flat_map_unordered(PARTITIONS_AT_ONCE, pages_of);
     let (began, mut keys, mut bytes) = (now(), Vec::new(), 0);
     while let Some(page) = pages.try_next().await? {
         for key in view.names_of(front, &page).await.into_iter().filter(|key| pattern.matches(key)) {

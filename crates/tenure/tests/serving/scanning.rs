@@ -433,6 +433,40 @@ fn each_key_is_listed_once_while_a_memory_node_is_frozen() {
     assert_eq!(keys, names());
 }
 
+/// S151.
+#[test]
+fn a_scan_for_one_hash_tag_is_whole_wherever_its_client_may_send_it() {
+    let (mut cluster, _) = filled();
+    join(&mut cluster);
+    let nodes = cluster.fleet.compute_addresses();
+    let lists = |node: SocketAddr, library: &str, pattern: &str, all: &[String]| {
+        let mut wire = Wire::connect(node);
+        assert_eq!(wire.call(&format!("CLIENT SETINFO LIB-NAME {library}")), ok());
+        let keys = finish(&mut wire, "SCAN", "0", &format!("MATCH {pattern} COUNT 1000"));
+        assert!(keys.is_empty() || keys == all, "{keys:?}");
+        (keys.len(), insist(&mut wire, &format!("KEYS {pattern}")).as_array().unwrap().len()) == (4, 4)
+    };
+    for tag in (0..8).map(|tag| format!("{{{tag}}}")) {
+        let all = Vec::from_iter(names().into_iter().filter(|key| key.starts_with(&tag)));
+        for pattern in [format!("{tag}*"), format!("*{tag}*")] {
+            // An old map may name any node for the slot.
+            assert!(nodes.iter().all(|&node| lists(node, "jedis", &pattern, &all)), "{pattern}");
+            eventually("only the owner and the lister list for a library that asks every node", || {
+                let slots = Client::connect(nodes[0]).unwrap().slots().unwrap();
+                let slot = key_slot(tag.as_bytes());
+                let owner =
+                    slots.iter().find(|range| (range.first..=range.last).contains(&slot)).unwrap().owner;
+                nodes.iter().all(|&node| {
+                    lists(node, "redis-py", &pattern, &all)
+                        == (node == owner || !listed_by([&node]).is_empty())
+                })
+            });
+        }
+    }
+    // It reads only its slot's partition, in which one page has room for every key.
+    assert_eq!(page(&mut cluster.connect(0), "SCAN 0 MATCH {7}* COUNT 500", &mut Vec::new()), "0");
+}
+
 #[test]
 fn a_cursor_is_good_on_any_node_and_a_foreign_one_is_refused() {
     let (cluster, mut any_key) = filled();
