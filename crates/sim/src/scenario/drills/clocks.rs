@@ -32,10 +32,13 @@ impl Script {
     }
 
     async fn call(&mut self, command: &str) -> Result<Value, String> {
+        self.call_at(Client::ANY_KEY_PORT, command).await
+    }
+
+    async fn call_at(&mut self, port: &str, command: &str) -> Result<Value, String> {
         let end = self.cluster.world.now() + LIFETIME;
         while self.cluster.world.now() < end {
-            let address =
-                format!("{}{}", self.cluster.compute_nodes()[0].process.machine.ip(), Client::ANY_KEY_PORT);
+            let address = format!("{}{port}", self.cluster.compute_nodes()[0].process.machine.ip());
             match self
                 .client
                 .exchange(&address, vec![command.split(' ').map(Vec::from).collect()])
@@ -72,9 +75,12 @@ impl Script {
         }
     }
 
-    /// `DBSIZE` would not do, since it deletes the expired keys that it lists.
+    /// At the thread that has the only partition. `DBSIZE` would not do, since it deletes the expired keys that it lists.
     async fn expired_keys(&mut self) -> Result<u64, String> {
-        let info = self.call("INFO stats").await?;
+        let map = self.call_at(Client::PORT, "CLUSTER SLOTS").await?;
+        let port = || map.as_array()?.first()?.as_array()?.get(2)?.as_array()?.get(1)?.as_integer();
+        let port = port().ok_or_else(|| format!("the map names no owner: {map:?}"))?;
+        let info = self.call_at(&format!(":{port}"), "INFO stats").await?;
         let count =
             || info.as_text()?.lines().find_map(|line| line.strip_prefix("expired_keys:")?.parse().ok());
         count().ok_or_else(|| format!("INFO has no count of expired keys: {info:?}"))
