@@ -838,3 +838,20 @@ On real processes no write was lost and no answer was wrong, but for the partial
 
 In seed 94001228, a key was read 60 ms after its deadline, where clocks were at most 50 ms wrong. One had been stepped 42 ms before. The next read found it gone, and it did not return.
 Whether the node's time or the checker's allowance is at fault was not traced.
+
+## Late writes, by any route
+
+`storm` let a write that timed out land at any time, so it could not see one undo its client's next write. With `cross=1` the client closes, overwrites the keys, usually through another front,
+and the search may not place the old write after that. Only a plain `SET` or `DEL` counts as the overwrite, since other requests may be answered while a write that began in time is still being saved.
+No client's link is cut then, because a close that is held back breaks [an assumption](assumptions.md).
+
+Each row is one run on 513b6629, on four cores of a busy machine.
+
+| Load | Requests | Abandoned writes | Groups with a late write |
+|---|---|---|---|
+| Every fault, with clients that keep their connections for seconds | 391,787 | 400 | 0 |
+| Kills and freezes only, with twice the clients, and hasty ones that often connect anew | 566,109 | 889 | 2 |
+| The same, as `cross=1` now has it | 635,917 | 1,844 | 9 |
+| Every fault, with TLS | 724,306 | 889 | 0 |
+
+Each late write had been sent to a node that was starting (B502). The load sends no scans or counts, so it cannot find a write that waits behind one.
