@@ -54,3 +54,14 @@ So the failures in `init` were not reproduced. They fit a slower disk: under 280
 
 A turn taken in `Fleet::start` was the first idea. But tests of five crates start nodes, in four ways, some start two clusters and would wait for themselves, and each picks its own
 directory. Cargo's runner (`scripts/test-runner.sh`) gives every test program, present or future, what `.ci/run` gave it. The test of large requests waits until no other has a cluster.
+
+## Two tiers
+
+The whole run took 27 minutes, so merges were not checked by it, and a failure ended it before the later stages had been seen.
+
+- **The first tier** is what bounds no wait. On four shared cores, the simulator took 12 minutes of processor time, the model 3 and the unit tests 1.5.
+  The test of every release's pools is steady, but mostly waits, for 68 s. It stays in the second tier, beside others.
+- **Choosing tests.** `--exclude` and `--package` change the features, and so build again. `--test` does not, but has no opposite. So the runner skips programs by name.
+  The first tier is the README's command less the programs that other stages name, and a new program cannot be forgotten. The smoke's filters are the second tier's `--skip`s.
+- **The second build stays.** Clients and scripts are the only tests of `tenure` without the simulator's hooks. It is now built beside the tests, in a directory of its own, as is clippy's.
+- **Not done: two stages of real nodes at once.** It would fill their idle ends, but too many nodes on a core is what made tests unsteady.
