@@ -6,3 +6,5 @@
 A sync of over 0.2 s thus kept it connected, and `OK` was the right answer.
 
 **Fix.** The other client's reply is read after the hang-up, and is now checked. The delays and the verdict are the same.
+
+**That could miss the bug.** The later writes still waited for that reply. After a sync of over 0.8 s they came behind the abandoned write, and hid it. The reply is now read after them.

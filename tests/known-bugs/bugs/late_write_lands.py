@@ -77,12 +77,12 @@ def between_nodes(lab, control):
         with Connection(cluster.entrance(front.any_key), timeout=0.2 if control else 0.6) as first:
             first.send([("SET", key, 1)])
             if not control:
-                # Its reply is read later: a slow sync would put the hang-up behind the second crossing.
+                # Its reply is read last: a slow sync would put the hang-up, or the later writes, behind the second crossing.
                 rival.send([("SET", key, 0)])
             expect(first.read_some(1), [], "the reply to the first copy")
+        write_twice(cluster.entrance(owner.listen), key)
         if not control:
             expect(rival.read_some(1), ["OK"], "the other client's write")
-        write_twice(cluster.entrance(owner.listen), key)
         time.sleep(0.5)
         crew.stopped.set()
     with Connection(owner.listen) as client:
