@@ -1,6 +1,5 @@
 //! S28: a job is a [brief read](tenure_orders::Get) or an order, and the first can become the second.
 
-use std::borrow::Cow;
 use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
@@ -232,7 +231,7 @@ impl<N: Neighbour> Operation for Job<N> {
         self.whole()?.sending()
     }
 
-    fn reply(&self) -> Option<Cow<'_, [u8]>> {
+    fn reply(&self) -> Option<&Bytes> {
         self.whole()?.reply()
     }
 

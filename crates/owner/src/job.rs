@@ -1,6 +1,5 @@
 //! An order in the store, which calls back to have it executed and answered.
 
-use std::borrow::Cow;
 use std::rc::{Rc, Weak};
 
 use bytes::{Bytes, BytesMut};
@@ -320,11 +319,14 @@ impl<N: Neighbour> Operation for OrderJob<N> {
         Some(Sending { sender, number, first_sent_ms, is_repeat, answered_below: 0 })
     }
 
-    fn reply(&self) -> Option<Cow<'_, [u8]>> {
-        Some(Cow::from(match self.source.made().reply.as_deref()? {
-            Escorted::TOO_LONG if self.source.knows_too_long() => Escorted::TOO_LONG_RECEIPT,
-            reply => reply,
-        }))
+    fn reply(&self) -> Option<&Bytes> {
+        static TOO_LONG_RECEIPT: Bytes = Bytes::from_static(Escorted::TOO_LONG_RECEIPT);
+        let reply = self.source.made().reply.as_ref()?;
+        Some(if reply == Escorted::TOO_LONG && self.source.knows_too_long() {
+            &TOO_LONG_RECEIPT
+        } else {
+            reply
+        })
     }
 
     /// S25: the cause may be a read's, so the write is tried again alone.

@@ -1,6 +1,5 @@
 //! An operation inside the store.
 
-use std::borrow::Cow;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -356,7 +355,7 @@ impl<O: Operation> Operation for Work<O> {
         if let Some(operation) = self.client() { operation.sending() } else { None }
     }
 
-    fn reply(&self) -> Option<Cow<'_, [u8]>> {
+    fn reply(&self) -> Option<&Bytes> {
         if let Some(operation) = self.client() { operation.reply() } else { None }
     }
 

@@ -1,8 +1,8 @@
 //! What the store asks of a request, and how it answers.
 
-use std::borrow::Cow;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use tenure_collections::Update;
 use tenure_partition::{Error, MOST_KEYS};
 
@@ -77,7 +77,7 @@ pub trait Operation: 'static {
         None
     }
     /// The whole reply of its last execution. `None` if that did nothing, and the write is to count as not yet run.
-    fn reply(&self) -> Option<Cow<'_, [u8]>> {
+    fn reply(&self) -> Option<&Bytes> {
         unreachable!("only a write that has a sender is asked")
     }
     /// What a write that has a sender is told, and its receipt says, in place of any refusal that comes in its turn.

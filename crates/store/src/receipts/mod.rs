@@ -170,7 +170,7 @@ impl<O: Operation> Ownership<O> {
         freed_bytes: usize,
     ) -> Result<bool, Refusal> {
         let Some(ledger) = queues.receipts.ledger().filter(|_| job.has_sender) else { return Ok(false) };
-        let (bytes, is_tight) = (job.work.reply().map_or(0, |it| it.len()), || self.shared.site.is_tight());
+        let (bytes, is_tight) = (job.work.reply().map_or(0, Bytes::len), || self.shared.site.is_tight());
         // Its sender then asks again, without the reads whose replies it carries.
         if bytes > TRIFLING_BYTES && job.work.reply_if_refused().is_some() && is_tight() {
             return Err(Refusal::NoRoomForReply);
@@ -213,7 +213,7 @@ impl<O: Operation> Ownership<O> {
             (Some(refusal), _) => Receipt::Refusal(refusal.to_string()),
             (None, None) => return dependency,
             (None, Some(reply)) if !ledger.needs_annex(reply.len()) => {
-                Receipt::Reply(Bytes::copy_from_slice(&reply))
+                Receipt::Reply(Bytes::copy_from_slice(reply))
             }
             // It may wait for a batch only for the sake of order, or of `TIME`.
             (None, Some(_)) if !job.has_staged && self.shared.site.is_tight() => Receipt::Forgotten,
@@ -221,9 +221,10 @@ impl<O: Operation> Ownership<O> {
                 // S10: one that changed nothing frees nothing, and gets none of the reserve.
                 let is_worth_it = dependency == Dependency::Staged || !self.shared.site.is_tight();
                 let bytes = reply.len();
+                // S92: it is shared, since a copy of the longest would hold up the heartbeat.
                 if is_worth_it
                     && !hooks::sabotaged("S54")
-                    && let Some(receipt) = ledger.annex(&sending, Bytes::copy_from_slice(&reply))
+                    && let Some(receipt) = ledger.annex(&sending, reply.clone())
                 {
                     ledger.issue(&sending, receipt, Dependency::Staged);
                     queues.staged.bytes += bytes;

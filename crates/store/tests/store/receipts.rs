@@ -46,6 +46,21 @@ fn found(value: &[u8]) -> Result<Values, Outcome> {
     Ok(vec![Some(value.to_vec())])
 }
 
+/// S92: a copy of the longest reply would take half the time after which a silent owner is replaced.
+#[test]
+fn a_long_reply_is_saved_without_being_copied() {
+    with_pool(1000, 1, async |rig| {
+        let (owner, value, first) = (rig.owner(0, 1 << 20).await, vec![7; 100_000], sending(1, 1));
+        swap(&owner, sending(2, 1), 0, Some(value.clone())).await.unwrap();
+        owner.reply_addresses.take();
+        // The repeat comes before the save, so it gets the bytes that are being saved.
+        let replies = join_all([first, again(first)].map(|sending| swap(&owner, sending, 0, None))).await;
+        assert!(replies == [found(&value), found(&value)]);
+        let addresses = owner.reply_addresses.take();
+        assert_eq!(addresses[0], addresses[1]);
+    });
+}
+
 #[test]
 fn a_reply_of_any_length_is_kept_and_its_write_does_not_run_again() {
     with_pool(1000, 1, async |rig| {
@@ -234,6 +249,7 @@ fn a_full_pool_works_off_deletes_of_all_its_keys_that_come_at_once() {
 }
 
 /// A delete may time out only behind others that were done, which is a matter of the machine's speed.
+/// In the simulator's `DeletesInABurst`, none may.
 fn empty_a_full_pool(at_once: usize) {
     const NEVER_REFUSED: usize = 8;
     with_pool(40, 1, async move |rig| {

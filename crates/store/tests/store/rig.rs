@@ -1,7 +1,7 @@
 //! Real memory nodes, and stores that run closures as operations.
 
-use std::borrow::Cow;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +24,9 @@ pub struct Step {
     sending: Option<Sending>,
     action: Box<dyn Fn(&mut Keys<'_>) -> Values>,
     seen: Values,
+    /// What a receipt keeps of it.
+    first_seen: Option<Bytes>,
+    reply_addresses: Rc<RefCell<Vec<usize>>>,
     reply: oneshot::Sender<Result<Values, Outcome>>,
 }
 
@@ -46,6 +49,7 @@ impl Operation for Step {
 
     fn execute(&mut self, keys: &mut Keys<'_>) {
         self.seen = (self.action)(keys);
+        self.first_seen = self.sending.and_then(|_| self.seen[0].clone()).map(Bytes::from);
     }
 
     fn sending(&self) -> Option<Sending> {
@@ -53,19 +57,20 @@ impl Operation for Step {
     }
 
     /// A write that has a sender sees one value.
-    fn reply(&self) -> Option<Cow<'_, [u8]>> {
-        self.seen[0].as_deref().map(Cow::from)
+    fn reply(&self) -> Option<&Bytes> {
+        self.first_seen.as_ref()
     }
 
     fn replay(&mut self, receipt: Receipt) {
         self.seen = match receipt {
-            Receipt::Reply(reply) => vec![Some(reply.into())],
+            Receipt::Reply(reply) => vec![Some(self.first_seen.insert(reply).to_vec())],
             Receipt::Refusal(text) => vec![Some(text.into())],
             Receipt::Forgotten => Vec::new(),
         };
     }
 
     fn finish(self, outcome: Outcome) {
+        self.reply_addresses.borrow_mut().extend(self.first_seen.map(|reply| reply.as_ptr().addr()));
         _ = self.reply.send(if outcome == Outcome::Done { Ok(self.seen) } else { Err(outcome) });
     }
 }
@@ -141,6 +146,7 @@ impl Rig {
             store: Store::new(pool, leases, Options { cache_bytes, ..Options::default() }),
             session: Cell::new(1),
             sending: Cell::new(None),
+            reply_addresses: Rc::default(),
             partitions: self.partitions,
         }
     }
@@ -184,6 +190,8 @@ pub struct Worker {
     pub session: Cell<u64>,
     /// Of the next one only.
     pub sending: Cell<Option<Sending>>,
+    /// Where in memory each finished write that has a sender had its reply.
+    pub reply_addresses: Rc<RefCell<Vec<usize>>>,
     partitions: PartitionId,
 }
 
@@ -207,6 +215,8 @@ impl Worker {
                 sending: self.sending.take(),
                 action: Box::new(action),
                 seen: Vec::new(),
+                first_seen: None,
+                reply_addresses: self.reply_addresses.clone(),
                 reply,
             },
         );

@@ -3,7 +3,6 @@
 //! Each sender has a key of its own, and every write tells the value that it found. So one that is lost, doubled or
 //! reordered shows in a later reply.
 
-use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -91,8 +90,8 @@ impl Operation for Write {
         Some(self.sending)
     }
 
-    fn reply(&self) -> Option<Cow<'_, [u8]>> {
-        if let Receipt::Reply(reply) = &self.answer { Some(reply[..].into()) } else { None }
+    fn reply(&self) -> Option<&Bytes> {
+        if let Receipt::Reply(reply) = &self.answer { Some(reply) } else { None }
     }
 
     fn replay(&mut self, receipt: Receipt) {
