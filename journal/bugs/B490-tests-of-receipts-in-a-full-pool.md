@@ -25,3 +25,7 @@ On a tenth of a core that takes more than the 2 s for which a job may wait. The 
 
 **Fix.** It is two tests now. One deletes eight keys at a time, and none may be refused. The other sends all at once, as before:
 none may get `Full`, at least eight must be done in each round, and those that timed out must later find their values.
+
+**That was looser on speed,** as [a check](../checks-of-changed-tests.md) found: a much slower cleaner would pass. So the old assertion is back, in simulated time.
+The drill `DeletesInABurst` has the same pool and burst, and every delete must be done, within 1 s where the old test gave 2 s. In 675 seeds the burst took 0.18 to 0.52 s.
+With 60 ms added to each cycle it took over 1 s in 16 seeds of 20, and with 160 ms deletes timed out in all 20. It cannot see a cleaner that only uses more CPU.

@@ -2,6 +2,7 @@
 //! and the seed still chooses the timing.
 
 mod actor;
+mod bursts;
 mod careless;
 mod clocks;
 mod clones;
@@ -155,6 +156,8 @@ pub enum Drill {
     ManySmallDeletes,
     /// A drill: values shrink all over a full pool, which leaves little garbage in any segment
     ScatteredShrinking,
+    /// A drill: all the keys of a full pool are deleted at once, with receipts, and none may time out
+    DeletesInABurst,
     /// A drill: members of a crowded pool are away in turn, and their partners' copies are folded
     FoldedCopies,
     /// A drill: a member loses a write before any check has covered it
@@ -328,6 +331,7 @@ impl Drill {
             Drill::SlowCallers => sharing::apply(setup),
             Drill::Relays => relays::apply(setup),
             Drill::Refills => placing::apply(setup),
+            Drill::DeletesInABurst => bursts::apply(setup),
             _ => {}
         }
         if matches!(
@@ -401,6 +405,7 @@ impl Drill {
             Drill::LargeIndex => reserves::large_index(cluster).await,
             Drill::ManySmallDeletes => cluster.cast(&Cues::default(), reserves::many_small_deletes).await,
             Drill::ScatteredShrinking => reserves::scattered_shrinking(cluster).await,
+            Drill::DeletesInABurst => bursts::delete_everything(cluster).await,
             Drill::RefusedByOne => told(runs::refused_by_one(cluster).await),
             Drill::DeposedWriter => {
                 duet(cluster, owners::write_until_refused, owners::take_over_slowly).await
