@@ -23,3 +23,22 @@ A fleet now prints the ends of its logs when a test fails.
 
 `replies_for_a_frozen_node…` also sets its key through the any-key port now, where no `MOVED` can come. `repair_waits_for_a_partition_that_is_slow_to_read` was not tried.
 The failures in `init` are [B471](B471-fleet-gives-init-too-little-time.md).
+
+## Several copies on one core
+
+Each core also had other work, so the counts compare only roughly. CI gives a test four cores.
+To tell a long turn from a starved one, `perf` sampled each worker's processor time between its calls of `epoll_pwait2`.
+
+| Test | Failed, by copies on a core | Cause | Change |
+|---|---|---|---|
+| `random_large_requests…` | 1: 3 of 3. 2: 4 of 4 | The product's: [turns of 80 ms](long-reply-is-copied-in-one-turn.md). | Fixed. Its transactions that pass the limit are also undone now (B500), and it passed alone on a core with either change. |
+| `replies_for_a_frozen_node…` | 1: 1 of 5. 2: 0 of 4. 5: 9 of 15 | The test's. Its second node was an heir, and took the owner's keys, by the planner's order or by a takeover. No turn took over 14 ms. | The frozen node is a gateway, and no `MOVED` is allowed. 5: 1 of 40. 7: 0 of 42. 10: 6 of 40. Where the reply was seen, it was `TRYAGAIN`, behind the readers' backlog. |
+| `small_writes_pass…` | 1: 0 of 4. 3: 5 of 9 | It bounds waits by 150 ms and 2 s, beside 250 readers. No turn took over 17 ms. | None. |
+| `flight::two_nodes…` | 1: 0 of 3. 2: 0 of 4 | No turn took over 18 ms, so its takeovers were of starved nodes. | None. |
+| `endless_pipelines…` | 2: 0 of 4. 4: 0 of 4, and 3 of 4 were cut off at 70 s. 8: 8 of 8 | The bystander got `TRYAGAIN`, since its slot was changing owner for too long. The logs' ends show no takeover. | None. |
+| `a_write_that_queues…` | 3: 0 of 6. 10: 20 of 20 | Its other clients were refused or closed, as ones that may have given up. The late write was never seen to land. | None. |
+| `a_flood_of_uncached_reads…` | 8: 1 of 8 | A node was replaced during the set-up. | None. |
+| `databases_and_functions_go…` | 4: 0 of 12. 6: 0 of 6 | Not reproduced. With 16, most were cut off at 150 s, and the one log that was read had takeovers. | None. |
+| `repair_waits_for_a_partition…` | 4: 0 of 4 | Not reproduced. | None. |
+
+The unchanged tests judge what a node does with its processor. The simulator charges nothing for work, so it cannot stand in for them yet.

@@ -7,30 +7,37 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
-use tenure_fleet::NodeId;
-use tenure_resp::{Value, key_slot};
+use tenure_fleet::{Gateway, NodeId, Port};
+use tenure_resp::key_slot;
 
 use crate::support::*;
 
 const VALUE_BYTES: usize = 4_000_000;
 
-/// Node 0 has eight large values, which are read through the any-key port of `front`.
+/// Node 0 has eight large values, which are read through another node, at `port`.
 struct Scene {
     cluster: Cluster,
-    front: NodeId,
     port: SocketAddr,
     large_keys: Vec<String>,
     /// In another partition of that node.
     other_key: String,
 }
 
+fn one_node() -> Cluster {
+    Cluster::start_with(|config| {
+        (config.compute_nodes, config.threads, config.cache_bytes) = (1, 1, 64 << 20)
+    })
+}
+
 impl Scene {
-    fn new() -> Scene {
-        let mut cluster = Cluster::start_with(|config| {
-            (config.compute_nodes, config.threads, config.cache_bytes) = (1, 1, 64 << 20);
-        });
+    fn through_an_any_key_port() -> (Scene, NodeId) {
+        let mut cluster = one_node();
         let (front, port) = cluster.add_with_port("--any-key-listen");
         cluster.await_plan();
+        (Scene::new(cluster, port), front)
+    }
+
+    fn new(cluster: Cluster, port: SocketAddr) -> Scene {
         let mut wire = cluster.connect(0);
         let mut keys = (0..).map(|key: u32| key.to_string());
         let mut is_owned = |key: &String| wire.named_for(key) == Some(cluster.address(0));
@@ -42,7 +49,7 @@ impl Scene {
             let set = format!("SET {key} {}", "x".repeat(VALUE_BYTES));
             eventually("it is set", || Wire::connect(port).call(&set) == ok());
         }
-        Scene { cluster, front, port, large_keys, other_key }
+        Scene { cluster, port, large_keys, other_key }
     }
 
     /// Each reader takes 4.5 MB a second at most, which is fast enough to be waited for.
@@ -68,7 +75,7 @@ impl Scene {
 
 #[test]
 fn small_writes_pass_the_long_replies_of_their_channel() {
-    let scene = Scene::new();
+    let (scene, _) = Scene::through_an_any_key_port();
     let (mut wire, set) = (Wire::connect(scene.port), format!("SET {} 1", scene.other_key));
     scene.with_readers(250, || {
         let mut waits = [(); 21].map(|()| {
@@ -84,9 +91,9 @@ fn small_writes_pass_the_long_replies_of_their_channel() {
 
 #[test]
 fn after_a_pause_a_small_write_does_not_wait_for_the_long_reads_of_its_partition() {
-    let scene = Scene::new();
+    let (scene, front) = Scene::through_an_any_key_port();
     let (mut wire, set) = (Wire::connect(scene.port), format!("SET {}small 1", scene.large_keys[0]));
-    let pids = [NodeId::Compute(0), scene.front].map(|node| scene.cluster.fleet.pid(node).unwrap());
+    let pids = [NodeId::Compute(0), front].map(|node| scene.cluster.fleet.pid(node).unwrap());
     let tell = |signal| pids.map(|pid| kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap());
     scene.with_readers(250, || {
         thread::sleep(Duration::from_millis(500));
@@ -99,32 +106,28 @@ fn after_a_pause_a_small_write_does_not_wait_for_the_long_reads_of_its_partition
     });
 }
 
+/// The frozen node is a gateway, so that the owner has no heir, and keeps its keys however short of CPU it is.
 #[test]
 fn replies_for_a_frozen_node_do_not_hold_up_the_owners_clients() {
-    // The planner moves partitions off a node that is short of CPU, which undoes the set-up.
-    assert!((0..3).any(|_| keeps_its_keys_and_serves_them_beside_a_frozen_node()));
-}
-
-fn keeps_its_keys_and_serves_them_beside_a_frozen_node() -> bool {
-    let mut scene = Scene::new();
+    let (mut cluster, port) = (one_node(), Port::reserve(0).unwrap());
+    let mut gateway = Gateway::start(&mut cluster.fleet, port, &[], &Default::default()).unwrap();
+    let scene = Scene::new(cluster, gateway.address());
     let (mut wire, value) = (scene.cluster.connect(0), "x".repeat(300_000));
-    assert_eq!(Wire::connect(scene.port).call(&format!("SET {} {value}", scene.other_key)), ok());
+    assert_eq!(wire.call(&format!("SET {} {value}", scene.other_key)), ok());
     scene.with_readers(100, || {
         eventually("replies pile up", || wire.counter("client_buffer_bytes") > 24 << 20);
     });
-    scene.cluster.fleet.freeze(scene.front).unwrap();
+    gateway.freeze().unwrap();
     let (frozen_at, value) = (Instant::now(), bulk(value));
     while frozen_at.elapsed() < Duration::from_secs(1) {
         let began = Instant::now();
         let replies = [&scene.other_key, &scene.large_keys[0]].map(|key| wire.call(&format!("GET {key}")));
         assert!(began.elapsed() < Duration::from_secs(2), "it took {:?}", began.elapsed());
-        let moved =
-            replies.each_ref().map(|it| matches!(it, Value::Error(text) if text.starts_with(b"MOVED ")));
-        assert!(moved[0] || replies[0] == value, "{:.200}", format!("{:?}", replies[0]));
-        assert!(moved[1] || replies[1].as_text().map(str::len) == Some(VALUE_BYTES));
-        if moved.contains(&true) {
-            return false;
-        }
+        assert!(replies[0] == value, "{:.200}", format!("{:?}", replies[0]));
+        assert!(
+            replies[1].as_text().map(str::len) == Some(VALUE_BYTES),
+            "{:.200}",
+            format!("{:?}", replies[1])
+        );
     }
-    true
 }
