@@ -51,7 +51,7 @@ The exception did not grow. Both releases were sent 960 greetings, made of two p
 **Another pool.** The argument assumed pools with no name. Put as "the same secret, addresses and name" it assumes nothing, since those are all that a compute node is given.
 
 **A pool of one copy that splits.** The exception did not grow here either. The bound of 1.5 s at 65813d0e was the time that the witnesses need, and they still refuse whichever disk was noted second ([B211](bugs/B211-twins-split-one-copy.md)).
-The condition, that addresses may be translated, is now part of the assumption's wording.
+The condition was that addresses may be translated. C48 has since ended that, and the exception with it.
 
 ## What is not claimed
 

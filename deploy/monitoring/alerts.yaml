@@ -34,7 +34,8 @@ groups:
         expr: >-
           max by (job, namespace) (tenure_pool_zones) > 1 and (
           sum by (job, namespace) (tenure_live_bytes) > max by (job, namespace) (tenure_pool_capacity_without_a_zone_bytes)
-          or sum by (job, namespace) (tenure_same_zone_bytes) > 0)
+          or sum by (job, namespace) (tenure_same_zone_bytes) > 0
+          or max by (job, namespace) (tenure_pool_zones_in_doubt) > 0)
         for: 30m
         labels: {severity: warning}
         annotations:

@@ -45,8 +45,21 @@ So moves are written to a disk before anything else is, and are read after any r
 
 A copy that records no move, and keeps the original's addresses, is a pool whose disks have gone back to snapshots.
 
-The same holds of a whole copy at new addresses, declared or not, while its original is out of reach. What the original does after the copying leaves no trace on the copy. So a worker there receives the same bytes whether the original
-was erased or has taken writes, and a rule that refused one would refuse every real move. D7 shows that the files are copies, but so are those of a move. The script `copy_is_served_apart` shows both, and is expected to fail.
+The same holds of a whole copy that was declared, while its original is out of reach: `copy_is_served_apart --declared` shows it.
+
+## Undeclared copies (C48)
+
+I had argued the same of an undeclared copy, because a rule that refused it would refuse every real move. It refuses one only until `move-memory`, which the manual has always asked for.
+So workers now use no unproven alias. The flag of members that were added beside such aliases went with it.
+
+| Option | Verdict |
+|---|---|
+| A flag that says that addresses are translated | It would keep the hole, and the split of a pool of one copy, for a use that the manual never offered. Recording addresses that compute nodes can reach does as well. |
+| Tell a copy by the identity of its files (D7) | A snapshot of a block device keeps that. |
+| Bar commands too | A pool of an earlier format could then be neither migrated nor moved, nor a loss accepted after a move. They answer no client. |
+
+`tenure dev` had relied on the hole, since its memory nodes get new ports on each run. It now records the moves.
+The tests are `a_whole_copy_is_served_only_once_it_is_declared_to_be_the_pool`, and the drill `outdated-copy` with the sabotage `C48`.
 
 ## Cost
 

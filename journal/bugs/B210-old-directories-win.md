@@ -15,8 +15,9 @@
 **Members that an earlier release replaced.** No disk says where they were, so each passed for any silent address. They now account for none.
 The cost: after two such replacements at new addresses, `--pool` must be corrected before the upgrade. `originals_pass_for_silent_copies --old` showed the old values.
 
-**What is left.** Where `--pool` reaches some member through a proxy, a replaced member still accounts for any silent address ([B411](B411-names-of-replaced-members.md)). `originals_pass_for_silent_copies` shows it.
-A dead proxy of a replaced disk and a silent copy of its successor give a worker the same bytes, so it must refuse both or neither. Refusing both was tried. Two tests of the audit then stopped keys for good,
-in pools that had only replaced and lost nodes: `every_machine_is_lost_in_turn_and_replaced` and `a_node_that_dies_as_a_drain_begins_stops_no_key_and_can_be_replaced`. So it was undone.
+**Proxies.** Where `--pool` reached some member through a proxy, a replaced member accounted for any silent address ([B411](B411-names-of-replaced-members.md)). `originals_pass_for_silent_copies` showed the old values.
+A dead proxy of a replaced disk and a silent copy of its successor give a worker the same bytes, so it must refuse both or neither. Refusing both was tried once and undone, because two tests of the audit then stopped keys.
+Those restarted compute nodes with a `--pool` that lacked the replacement, against the manual. They now name it, and the exception is deleted.
+The cost: with two dead proxies in `--pool`, and two members that it lacks, a compute node that starts does not use those members.
 
 **Tests.** `a_silent_address_is_taken_for_a_replaced_members_only_if_that_had_it` and `a_worker_takes_no_originals_for_the_copies_in_its_list_that_have_yet_to_start`.

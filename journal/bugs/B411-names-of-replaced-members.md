@@ -12,5 +12,5 @@
 
 **Cost.** Two dead names that the pool never recorded, and that no longer resolve, must be taken out of `--pool`. Nothing tells them from copies.
 
-**Proxies too.** Two tests of the audit then failed in the same way, since no spelling matches a proxy's address. Where `--pool` is proven to reach some member by another way, any replaced member now explains one silent address. That leaves B210 open there.
+**Proxies too.** Two tests of the audit then failed in the same way, since no spelling matches a proxy's address. Where `--pool` is proven to reach some member by another way, any replaced member now explains one silent address. That left B210 open there, and has since been deleted.
 At first a host name counted as such a way, which independent testing found. Resolved addresses are compared now; only the finder's script has shown that.

@@ -43,6 +43,7 @@ pub fn read(node: &Node) -> Vec<Reading> {
         ("Pool", Gauge, "exposed_bytes", store.exposed_bytes, "Those, and segments whose other copy is out of this node's reach"),
         ("Pool", Gauge, "same_zone_bytes", store.same_zone_bytes, "Segments of this node's partitions with both copies on one host or in one zone"),
         ("Pool", Level, "pool_zones", pool.zones().len() as u64, "The pool's zones, or else its hosts"),
+        ("Pool", Level, "pool_zones_in_doubt", pool.doubt_of_zones().is_some().into(), "1 if one machine passes for two zones or hosts, or a memory node lacks a zone"),
         ("Pool", Level, "pool_capacity_without_a_zone_bytes", store.capacity_without_a_zone, "The live bytes up to which writes go on without any one zone; 0 with under three"),
         ("Pool", Gauge, "exposed_partitions", store.exposed_partitions, "This node's partitions that could not spare another memory node now"),
         ("Pool", Counter, "checkpoints", store.checkpoints, "Checkpoints committed"),

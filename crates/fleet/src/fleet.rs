@@ -7,7 +7,7 @@ use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
-use std::{env, fmt, fs, thread};
+use std::{env, fmt, fs, mem, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 
@@ -56,6 +56,8 @@ struct Node {
 pub struct Fleet {
     config: Config,
     nodes: BTreeMap<NodeId, Node>,
+    /// The directory had a pool already, whose memory nodes were on other ports.
+    has_moves_to_record: bool,
 }
 
 impl Fleet {
@@ -64,7 +66,7 @@ impl Fleet {
     pub fn start(config: Config) -> Result<Self> {
         fs::create_dir_all(config.directory.join("logs"))
             .with_context(|| format!("cannot create {}", config.directory.display()))?;
-        let mut fleet = Self { config, nodes: BTreeMap::new() };
+        let mut fleet = Self { config, nodes: BTreeMap::new(), has_moves_to_record: false };
         for _ in 0..fleet.config.memory_nodes {
             fleet.add_memory()?;
         }
@@ -95,6 +97,10 @@ impl Fleet {
 
     /// Like [`Self::add_compute`], with more flags for this node only.
     pub fn add_compute_with(&mut self, flags: &[&str]) -> Result<NodeId> {
+        // No sooner, since a pool of an earlier format must be migrated first.
+        if mem::take(&mut self.has_moves_to_record) {
+            self.record_moves()?;
+        }
         let number = self.ids().filter(|id| id.is_compute()).count();
         let ports = numbered_ports(self.config.first_compute_port, number, self.config.threads)?;
         let (reach, mut proxies) = (Arc::<Reach>::default(), Vec::new());
@@ -137,6 +143,13 @@ impl Fleet {
     pub fn restart_with(&mut self, id: NodeId, flags: &[&str]) -> Result<()> {
         self.node_mut(id)?.arguments.extend(flags.iter().map(ToString::to_string));
         self.restart(id)
+    }
+
+    /// Each compute node has the address in `--pool` from its next start, as it should after a replacement.
+    pub fn add_to_pool_flags(&mut self, address: &str) {
+        for (_, node) in self.nodes.iter_mut().filter(|(id, _)| id.is_compute()) {
+            node.arguments.extend(words(&[&"--pool", &address]));
+        }
     }
 
     /// Kills the node if it is alive, starts it again on the same port, and returns at once.
@@ -303,9 +316,21 @@ impl Fleet {
         Process::spawn(command, &self.log_named(name), if is_apart { memory_cpus } else { compute_cpus })
     }
 
-    fn initialise(&self) -> Result<()> {
+    /// Declares each memory node to be where it runs now. That fails for one which is no member, or has a bad disk, and
+    /// `status` then shows it as down.
+    fn record_moves(&mut self) -> Result<()> {
+        for id in self.running() {
+            let address = self.address(id)?;
+            let arguments = words(&[&"move-memory", &"--pool", &self.pool(), &"--address", &address]);
+            wait_for_exit(&mut self.spawn("move-memory", &arguments)?, self.config.patience);
+        }
+        Ok(())
+    }
+
+    fn initialise(&mut self) -> Result<()> {
         let marker = self.config.directory.join("initialised");
         if marker.exists() {
+            self.has_moves_to_record = true;
             return Ok(());
         }
         // A memory node listens at once, but answers only when it has written its files.

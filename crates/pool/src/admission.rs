@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use futures_util::future::{join, try_join};
+use futures_util::future::{join, try_join3};
 use tenure_host::hooks;
 use tenure_verbs::{ConnectError, Link, Read};
 
@@ -98,11 +98,11 @@ impl Pool {
     /// False if it must start again.
     async fn admit(&self, member: &Rc<Member>, link: &Link, address: &str) -> Result<bool, PoolError> {
         let (notes, seconded) = join(self.gather_notes(member, link), self.have_seconded(member, link)).await;
-        let entries_and_pages = try_join(self.read_entries(link), self.layout().read_seat_index(link));
-        let (identity, entries_and_pages) =
-            join(self.check_superblock(member, link), entries_and_pages).await;
+        let reads =
+            try_join3(self.read_entries(link), self.layout().read_seat_index(link), link.read_clock());
+        let (identity, reads) = join(self.check_superblock(member, link), reads).await;
         identity?;
-        let (entries, pages) = entries_and_pages.map_err(|lost| member.unreachable(lost))?;
+        let (entries, pages, clock) = reads.map_err(|lost| member.unreachable(lost))?;
         if !member.excused.get() {
             let own_entry = self
                 .identify(member, link, entries[usize::from(member.id.0)].clone())
@@ -124,6 +124,7 @@ impl Pool {
         let needs_no_index = member.excused.get() || self.0.takes_any_format.get();
         let pages = pages.or_else(|| needs_no_index.then(|| member.seat_pages.take()));
         member.seat_pages.replace(pages.ok_or_else(|| member.refused(Refusal::Damaged))?);
+        member.machine.set(Some(clock.machine.get()));
         member.boot.set(Some(link.greeting().boot));
         Ok(true)
     }

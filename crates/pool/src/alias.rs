@@ -5,7 +5,7 @@
 //! directory decides. An alias is not used if its disk was left behind by a move, or has a twin at the directory's address.
 //!
 //! An alias is **unproven** until both addresses have led to one process. Two such may lead to a whole copy of the pool, and a
-//! process that then finds a twin stops (C26). [`crate::sides`] says which may be used until then.
+//! process that then finds a twin stops (C26). Until then only an operator's command may use one: see [`crate::sides`].
 
 use std::rc::Rc;
 use std::time::Duration;

@@ -92,7 +92,7 @@ impl Disk {
             has_plain_zone: true,
             may_return: false,
             has_moved: false,
-            is_beside_aliases: false,
+            has_no_zone: false,
             former_addresses: Default::default(),
             deals: 0,
             arrival: Arrival::default(),

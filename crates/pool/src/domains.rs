@@ -22,9 +22,19 @@ pub enum Sharing {
 #[derive(Clone, Copy)]
 struct Site {
     host: u64,
+    /// What copies are kept apart by. It may be a former host.
     zone: u64,
+    /// That zone is taken to be one that an operator named.
+    is_named: bool,
     domain: u32,
     is_active: bool,
+}
+
+impl Site {
+    /// The zone that the pool tells its operator of.
+    fn stated_zone(&self) -> u64 {
+        if self.is_named { self.zone } else { self.host }
+    }
 }
 
 pub(crate) struct Domains {
@@ -34,6 +44,8 @@ pub(crate) struct Domains {
     /// Among the members that take new segments.
     spans_hosts: bool,
     spans_zones: bool,
+    /// The ring's zones were named, so hosts say nothing of which members fail together.
+    has_names: bool,
 }
 
 /// The same for each way of writing one host.
@@ -46,6 +58,12 @@ fn host_of(address: &str) -> u64 {
         Err(_) => host.trim_end_matches('.').into(),
     };
     checksum(name.as_bytes())
+}
+
+fn is_on_loopback(address: &str) -> bool {
+    let host = tenure_host::host_and_port(address).map_or(address, |(host, _)| host);
+    host.eq_ignore_ascii_case("localhost")
+        || host.parse().is_ok_and(|ip: IpAddr| ip.to_canonical().is_loopback())
 }
 
 /// For each domain, one that stands for all the spellings of its name.
@@ -78,13 +96,21 @@ impl Domains {
             let is_named = !hosts.contains(&entry.domain) && (is_ring_named || !is_in_ring(id));
             let host = host_of(&entry.address);
             let zone = if is_named { zones[&entry.domain].into() } else { host };
-            (id, Site { host, zone, domain: zones[&entry.domain], is_active: entry.stage == Stage::Active })
+            let (domain, is_active) = (zones[&entry.domain], entry.stage == Stage::Active);
+            (id, Site { host, zone, is_named: is_named && !entry.has_no_zone, domain, is_active })
         };
         let sites = BTreeMap::from_iter(directory.iter().map(site));
+        let has_names = sites.iter().any(|(&id, site)| is_in_ring(id) && site.is_named);
         let spans = |place: fn(&Site) -> u64| {
             BTreeSet::from_iter(sites.values().filter(|site| site.is_active).map(place)).len() > 1
         };
-        Domains { spans_hosts: spans(|site| site.host), spans_zones: spans(|site| site.zone), sites, zones }
+        Domains {
+            spans_hosts: spans(|site| site.host),
+            spans_zones: spans(|site| site.zone),
+            has_names,
+            sites,
+            zones,
+        }
     }
 
     #[inline]
@@ -167,9 +193,37 @@ impl Pool {
     pub fn zones(&self) -> Vec<Vec<MemberId>> {
         let mut zones = BTreeMap::<u64, Vec<MemberId>>::new();
         for (&member, site) in self.placement().domains.sites.iter().filter(|(_, site)| site.is_active) {
-            zones.entry(site.zone).or_default().push(member);
+            zones.entry(site.stated_zone()).or_default().push(member);
         }
         zones.into_values().collect()
+    }
+
+    pub fn has_named_zones(&self) -> bool {
+        self.placement().domains.has_names
+    }
+
+    /// Why members of different [zones](Self::zones) may fail together, and what to do. It knows the machines only of those
+    /// that this handle has used.
+    pub fn doubt_of_zones(&self) -> Option<String> {
+        let (placement, mut first_on) = (self.placement(), BTreeMap::new());
+        let Domains { sites, has_names, .. } = &placement.domains;
+        self.members().into_iter().find_map(|id| {
+            // C49
+            if *has_names && !sites[&id].is_named {
+                return Some(format!(
+                    "memory node {id} has no zone, though others have; drain it, and add it again with --zone"
+                ));
+            }
+            // C50: addresses on loopback are chosen to act out several hosts, and mislead nobody.
+            let member = self.member(id).ok().filter(|it| !is_on_loopback(&it.entry.borrow().address))?;
+            let first = *first_on.entry(member.machine.get()?).or_insert(id);
+            (sites[&first].stated_zone() != sites[&id].stated_zone()).then(|| {
+                format!(
+                    "memory nodes {first} and {id} run on one machine, but pass for two zones or hosts; move one to \
+                     another machine"
+                )
+            })
+        })
     }
 
     /// Whether all active members are on one host, and `address` is on another.
@@ -217,6 +271,24 @@ mod tests {
     fn a_named_zone_stays_with_its_member_and_does_not_hide_a_host() {
         let named = domains(&[(Some("x"), "a", "a"), (Some("x"), "b", "d"), (Some("y"), "c", "a")]);
         assert_eq!(with_first(&named), [Sharing::Zone, Sharing::Host]);
+    }
+
+    #[test]
+    fn a_member_with_no_zone_is_noticed_only_beside_founders_that_have_one() {
+        for (founders, added, is_doubted) in
+            [(Some("x"), None, true), (Some("x"), Some("y"), false), (None, Some("y"), false)]
+        {
+            let check = async move {
+                let pool = Pool::new(Layout { ring: 2, ..Layout::example() }, &tenure_verbs::Secrets::none());
+                for (id, zone) in (0..).zip([founders, founders, added]) {
+                    let address = format!("host-{id}:1");
+                    let (domain, stage) = (domain_of(zone, &address), Stage::Active);
+                    pool.learn(MemberId(id), Entry { address, domain, stage, ..Entry::example() });
+                }
+                assert_eq!(pool.doubt_of_zones().is_some(), is_doubted);
+            };
+            tenure_host::os::block_on(check).unwrap();
+        }
     }
 
     #[test]

@@ -36,6 +36,8 @@ pub(crate) struct Member {
     pub side: Rc<Line>,
     /// The boot that was admitted last, until it is doubted.
     pub boot: Cell<Option<u128>>,
+    /// C50: the kernel that it ran on when it was last admitted.
+    pub machine: Cell<Option<u128>>,
     pub superblock_stamp: Cell<[u8; STAMP_BYTES as usize]>,
     pub seat_pages: RefCell<Vec<u32>>,
     /// When it was last tried.
@@ -76,6 +78,7 @@ impl Member {
             admitted: Rc::default(),
             side: Rc::default(),
             boot: Cell::default(),
+            machine: Cell::default(),
             superblock_stamp: Cell::default(),
             seat_pages: RefCell::default(),
             is_port_closed: Cell::default(),

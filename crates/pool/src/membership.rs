@@ -16,7 +16,7 @@ use crate::member::Member;
 use crate::options::check_member_size;
 use crate::order::{Change, decide};
 use crate::placement::History;
-use crate::records::{Arrival, ENTRY_BYTES, Entry, Stage, domain_of};
+use crate::records::{Arrival, ENTRY_BYTES, Entry, Stage};
 use crate::{AdminError, Lane, MemberId, Pool, PoolError};
 
 /// A disk may hang for good.
@@ -25,20 +25,26 @@ const FREEING_NUMBERS: &str = "`tenure repair` frees the numbers of those that h
                                `tenure move-memory` replaces a machine without a new number";
 
 /// Adds the empty memory node at `address`. Nothing is copied: it takes new segments as they are needed.
+/// C49: if the pool's zones have names, so must this one.
 pub async fn add_member<Failure: Display>(
     pool: &Pool,
     address: &str,
     zone: Option<&str>,
     format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
 ) -> Result<MemberId, AdminError> {
-    add_disk(pool, Disk::require(address, &pool.0.secrets).await?, domain_of(zone, address), format_member)
-        .await
+    if zone.is_none() && pool.has_named_zones() {
+        return Err(AdminError::Invalid(format!(
+            "this pool's zones have names, so give --zone the one that {address} is in; nothing was changed"
+        )));
+    }
+    let disk = Disk::require(address, &pool.0.secrets).await?;
+    add_disk(pool, disk.first_entry(Stage::Joining, zone), disk, format_member).await
 }
 
 pub(crate) async fn add_disk<Failure: Display>(
     pool: &Pool,
+    first: Entry,
     mut disk: Disk,
-    domain: u32,
     format_member: impl AsyncFn(&Pool, MemberId) -> Result<(), Failure>,
 ) -> Result<MemberId, AdminError> {
     let layout = *pool.layout();
@@ -46,7 +52,7 @@ pub(crate) async fn add_disk<Failure: Display>(
         return Err(disk.holds_data());
     }
     check_member_size(&layout, disk.size())?;
-    decide_and_publish(pool, None, async || propose_joining(pool, &disk, domain)).await?;
+    decide_and_publish(pool, None, async || propose_joining(pool, &disk, &first)).await?;
     let id = entered_as(pool, &disk).expect("it has just been entered");
     let member = pool.member(id)?;
     member.address.replace(disk.address.as_str().into());
@@ -101,13 +107,7 @@ pub async fn set_address(
     copy_directory(pool, &disk).await?;
     let entry = member.entry.borrow().clone();
     let has_moved = entry.has_moved || entry.address != address;
-    publish_from(
-        pool,
-        &disk,
-        member.id,
-        Entry { has_moved, is_beside_aliases: false, ..revised(entry, &disk) },
-    )
-    .await?;
+    announce(pool, &disk, member.id, Entry { has_moved, ..revised(entry, &disk) }).await?;
     Ok(member.id)
 }
 
@@ -153,6 +153,7 @@ pub(crate) fn revised(entry: Entry, disk: &Disk) -> Entry {
         address: disk.address.clone(),
         former_addresses,
         has_moved,
+        has_no_zone: !entry.may_have_a_named_zone(),
         ..entry
     }
 }
@@ -169,7 +170,7 @@ fn entered_as(pool: &Pool, disk: &Disk) -> Option<MemberId> {
 }
 
 /// Gives the disk an id, unless an interrupted run has.
-fn propose_joining(pool: &Pool, disk: &Disk, domain: u32) -> Result<Option<Change>, AdminError> {
+fn propose_joining(pool: &Pool, disk: &Disk, first: &Entry) -> Result<Option<Change>, AdminError> {
     let superblock = disk.superblock().ok();
     if let Some(id) = entered_as(pool, disk) {
         return match pool.directory()[&id].stage {
@@ -186,7 +187,7 @@ fn propose_joining(pool: &Pool, disk: &Disk, domain: u32) -> Result<Option<Chang
         let limit = pool.layout().member_limit;
         AdminError::Invalid(format!("this pool has used all its {limit} numbers for memory nodes; nothing was changed. {FREEING_NUMBERS}"))
     })?;
-    let mut entry = arriving(pool, Entry { domain, ..disk.first_entry(Stage::Joining, None) });
+    let mut entry = arriving(pool, first.clone());
     // C13: the disks and seats of those who had the number stay refused.
     if let Some(former) = pool.directory().get(&id) {
         (entry.incarnation, entry.returns) = (former.incarnation + 1, former.returns);
@@ -219,19 +220,8 @@ pub(crate) async fn publish_directory(pool: &Pool, link: &Link) -> Result<(), Li
     publish_together(pool, link, &pool.directory()).await
 }
 
-/// For a disk that has just been given a place in the pool.
-pub(crate) async fn announce(
-    pool: &Pool,
-    disk: &Disk,
-    id: MemberId,
-    mut entry: Entry,
-) -> Result<(), AdminError> {
-    entry.is_beside_aliases |= entry.address == disk.address && pool.reaches_others_by_aliases(id);
-    publish_from(pool, disk, id, entry).await
-}
-
 /// Puts a new entry on the member's own disk, where it takes effect, and then on every member in reach.
-async fn publish_from(pool: &Pool, disk: &Disk, id: MemberId, entry: Entry) -> Result<(), AdminError> {
+pub(crate) async fn announce(pool: &Pool, disk: &Disk, id: MemberId, entry: Entry) -> Result<(), AdminError> {
     publish(pool, &disk.link, id, &entry).await.map_err(|lost| disk.unreachable(lost))?;
     publish_all(pool, id, entry).await;
     Ok(())

@@ -70,7 +70,7 @@ impl Pool {
             return Err(explain_absence(addresses, &found));
         }
         let pool = Pool::latest_of(&found, layout, secrets).await?;
-        pool.keep_to_one_side();
+        pool.keep_to_recorded_disks();
         pool.started(addresses, &found).await
     }
 
@@ -107,7 +107,7 @@ impl Pool {
         }
         pool.0.belief.is_for_serving.set(is_for_serving);
         if is_for_serving {
-            pool.keep_to_one_side();
+            pool.keep_to_recorded_disks();
         }
         pool.started(addresses, &found).await
     }

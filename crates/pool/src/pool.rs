@@ -51,6 +51,7 @@ pub(crate) struct Shared {
     /// The given addresses that the directory lacks, and at which no member has answered.
     pub unexplained_addresses: RefCell<Vec<String>>,
     pub keeps_to_one_side: Cell<bool>,
+    pub needs_proof_of_aliases: Cell<bool>,
     pub fork_news: OnceCell<ForkNews>,
     pub secrets: Secrets,
     /// Only a migration uses disks whatever their superblocks say, and before they have seats.
@@ -93,6 +94,7 @@ impl Pool {
             directory_changes: Cell::default(),
             unexplained_addresses: RefCell::default(),
             keeps_to_one_side: Cell::default(),
+            needs_proof_of_aliases: Cell::default(),
             fork_news: OnceCell::new(),
             secrets: secrets.clone(),
             takes_any_format: Cell::default(),

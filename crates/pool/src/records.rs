@@ -240,8 +240,8 @@ pub(crate) struct Entry {
     pub may_return: bool,
     /// C26: `move-memory` has changed the address of this disk, now or earlier.
     pub has_moved: bool,
-    /// C34: it was put in by a command that reached the others by unproven aliases, and so is of their pool.
-    pub is_beside_aliases: bool,
+    /// C49: its domain is a host's, which its address may no longer show. Earlier releases do not set this.
+    pub has_no_zone: bool,
     /// C23: how often seats had been dealt when it departed. Until then, at most how often they have been.
     pub deals: u16,
     pub arrival: Arrival,
@@ -275,6 +275,10 @@ impl Entry {
         )
     }
 
+    pub fn may_have_a_named_zone(&self) -> bool {
+        !self.has_no_zone && self.domain != domain_of(None, &self.address)
+    }
+
     pub fn may_have_had_a_disk_at(&self, address: &str) -> bool {
         self.incarnation > 0 && FormerAddresses::bits_of(address).any(|bits| bits & !self.former_bits() == 0)
     }
@@ -297,7 +301,7 @@ impl Ord for Entry {
                 it.has_plain_zone,
                 it.may_return,
                 it.has_moved,
-                it.is_beside_aliases,
+                it.has_no_zone,
                 it.arrival,
                 it.departure,
                 it.former_addresses,
@@ -356,7 +360,7 @@ struct StoredEntry {
     incarnation: U32,
     revision: U32,
     stage: u8,
-    /// From the lowest bit: `has_plain_zone`, `may_return`, `has_moved`, `is_beside_aliases`.
+    /// From the lowest bit: `has_plain_zone`, `may_return`, `has_moved`, one that earlier releases used, `has_no_zone`.
     flags: u8,
     address_length: U16,
     address: [u8; ADDRESS_LIMIT],
@@ -383,7 +387,7 @@ impl Entry {
             flags: u8::from(self.has_plain_zone)
                 | u8::from(self.may_return) << 1
                 | u8::from(self.has_moved) << 2
-                | u8::from(self.is_beside_aliases) << 3,
+                | u8::from(self.has_no_zone) << 4,
             address_length: (self.address.len() as u16).into(),
             address,
             domain: self.domain.into(),
@@ -413,7 +417,7 @@ impl Entry {
             has_plain_zone: stored.flags & 1 != 0,
             may_return: stored.flags & 2 != 0,
             has_moved: stored.flags & 4 != 0,
-            is_beside_aliases: stored.flags & 8 != 0,
+            has_no_zone: stored.flags & 16 != 0,
             deals: stored.deals.get(),
             arrival: Arrival {
                 departures: stored.arrival_departures.get(),
@@ -525,7 +529,7 @@ impl Entry {
             has_plain_zone: false,
             may_return: false,
             has_moved: false,
-            is_beside_aliases: false,
+            has_no_zone: false,
             deals: 0,
             arrival: Arrival::default(),
             departure: None,

@@ -209,7 +209,9 @@ impl Returner {
             let next = if can_start_again { "it starts again" } else { "if this lasts, empty its directory" };
             return Err(AdminError::Invalid(format!("the members changed while it rejoined; {next}")));
         } else if !fits() || disk.size() < lost.size || begun_as.is_some_and(|other| other != id) {
-            return add_disk(pool, disk, lost.domain, format_member).await;
+            let (domain, has_no_zone) = (lost.domain, !lost.may_have_a_named_zone());
+            let first = Entry { domain, has_no_zone, ..disk.first_entry(Stage::Joining, None) };
+            return add_disk(pool, first, disk, format_member).await;
         }
         let disk = format_as(pool, id, disk, &format_member).await?;
         let propose =

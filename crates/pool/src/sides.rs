@@ -3,11 +3,13 @@
 //! An unproven alias may lead to a copy, and so may a given address at which no member has answered. The directory's
 //! addresses would then lead to the original. Which of those answer, and how soon, says nothing of which is the pool. So the
 //! side is chosen by `--pool`, and if that names both, the operator must record the moves.
+//!
+//! C48: a worker uses no unproven alias at all. A copy bears no trace of what its original has been told since.
 
 use std::rc::Rc;
 
 use futures_util::future::try_join_all;
-use tenure_host::{hooks, last_resolved};
+use tenure_host::hooks;
 use tenure_verbs::Link;
 
 use crate::member::Member;
@@ -24,7 +26,7 @@ enum Way {
     Twin,
     /// Only the directory's address.
     Unnamed,
-    /// It tells nothing of sides: it is lost or declared, was put in beside the aliases, or has come since the process started.
+    /// It tells nothing of sides: it is lost or declared, or has come since the process started.
     Neutral,
 }
 
@@ -34,7 +36,6 @@ impl Member {
             _ if self.is_lost() || self.is_declared.get() => Way::Neutral,
             _ if self.has_unproven_alias() => Way::Alias,
             _ if self.has_rival() => Way::Twin,
-            _ if self.entry.borrow().is_beside_aliases => Way::Neutral,
             _ if *self.address() != self.entry.borrow().address => Way::Named,
             _ if *self.first_address.borrow() != Some(self.address()) => Way::Neutral,
             _ if self.was_unnamed.get() => Way::Unnamed,
@@ -44,12 +45,18 @@ impl Member {
 }
 
 impl Pool {
-    /// For every command but `move-memory`, which must reach moves that have yet to be recorded. Workers always do this.
+    /// For every command but `move-memory`, which must reach moves that have yet to be recorded.
     pub fn keep_to_one_side(&self) {
         // It overlaps those parts of C26, and would hide their absence.
         let is_overlapped = hooks::sabotaged("C26") || hooks::sabotaged("C26.alias");
         self.0.keeps_to_one_side.set(!(is_overlapped || hooks::sabotaged("C34")));
         self.leave_other_side();
+    }
+
+    /// C48: for a handle that serves clients, or acts with no operator.
+    pub(crate) fn keep_to_recorded_disks(&self) {
+        self.0.needs_proof_of_aliases.set(!hooks::sabotaged("C48"));
+        self.keep_to_one_side();
     }
 
     /// C43: for a command whose operator has said where this member's disk is.
@@ -115,6 +122,7 @@ impl Pool {
         if !self.is_barred(member) {
             return Ok(());
         }
+        self.insist_on_use_of(member)?;
         hooks::probe("pool: kept to one side");
         let describe = |member: &Rc<Member>| {
             let (id, listed) = (member.id, &member.entry.borrow().address);
@@ -146,7 +154,7 @@ impl Pool {
         self.0.keeps_to_one_side.get()
             && match member.way() {
                 Way::Named => !self.quorum_among(|other| other.way() == Way::Alias).is_empty(),
-                Way::Alias => self.is_stray(member),
+                Way::Alias => self.0.needs_proof_of_aliases.get() || self.is_stray(member),
                 Way::Twin | Way::Unnamed => !self.apart().is_empty(),
                 Way::Neutral => false,
             }
@@ -157,11 +165,6 @@ impl Pool {
         let has = |way| !self.found_by(way).is_empty();
         member.way() == Way::Alias
             && (has(Way::Named) || (has(Way::Unnamed) || has(Way::Twin)) && self.apart().is_empty())
-    }
-
-    pub(crate) fn reaches_others_by_aliases(&self, id: MemberId) -> bool {
-        let has = |way| self.found_by(way).iter().any(|member| member.id != id);
-        has(Way::Alias) && !has(Way::Named)
     }
 
     /// The members of which `--pool` may name copies, if those are enough to be a pool of their own.
@@ -175,16 +178,7 @@ impl Pool {
         let departed =
             self.0.members.borrow().values().filter(|it| it.is_lost()).filter(explains_one).count();
         let unfound = silent.len().saturating_sub(departed).min(unnamed.len());
-        // If --pool is proven to reach members by other ways, such as proxies, former addresses cannot be matched.
-        let is_elsewhere = |member: &Rc<Member>| {
-            let [used, recorded] = [&*member.address(), &*member.entry.borrow().address]
-                .map(|address| last_resolved(address).map_or(address.to_string(), |place| place.to_string()));
-            used != recorded
-        };
-        let has_other_ways = found == 0 && self.found_by(Way::Named).iter().any(is_elsewhere);
-        let is_explained =
-            |it: &&Rc<Member>| explains_one(it) || has_other_ways && it.entry.borrow().incarnation > 0;
-        let unfound = unfound.saturating_sub(unnamed.iter().filter(is_explained).count());
+        let unfound = unfound.saturating_sub(unnamed.iter().filter(explains_one).count());
         if found + unfound < self.members().len().clamp(1, 2) {
             return Vec::new();
         }

@@ -192,6 +192,7 @@ const SABOTAGES: &[&str] = &[
     "C45",
     "C46",
     "C47",
+    "C48",
     "C26",
     "C26.alias",
     "C26.history",

@@ -1,7 +1,7 @@
 """A stopped pool is copied. The original takes writes and stops again. Compute nodes are then given the copy's addresses.
 
 With --declared, `move-memory` first says that the copies are the members.
-Right: no key has its old value. --control: the copy is made after those writes, as in a real move.
+Right: no key has its old value. --control: the copy is made after those writes, and declared, as in a real move.
 """
 
 import sys
@@ -30,11 +30,11 @@ def case(lab, control):
     pool.stop_compute()
     kill_together(pool.memory)
     pool.memory[:] = [pool.spare(folder=copy) for copy in copies]
-    for node in pool.memory if "--declared" in sys.argv else []:
+    for node in pool.memory if control or "--declared" in sys.argv else []:
         expect(pool.do("move-memory", "--address", node), 0, "move-memory")
-    pool.start_pair()
-    counts = pool.read(newer)
-    return judge(counts["right"] == len(newer), str(dict(counts)))
+    pool.join()
+    counts = pool.read(newer, 8)
+    return judge(counts["right"] == len(newer) if control else not counts["stale"] + counts["absent"], str(dict(counts)))
 
 
 main(case)

@@ -43,6 +43,8 @@ def case(lab, control):
     lost.wait_listening()
     accepted = pool.attempt("accept-loss", "--member", "4", "--address", text(lost.listen))
     check(accepted.returncode == 0 or "no loss to accept" in accepted.stderr, accepted.stderr)
+    for node in pool.memory[:4]:
+        pool.tool("move-memory", "--address", text(node.listen))
     left = int(pool.attempt("check").stdout.split(" keys in checkpoints")[0])
     return judge(left == KEYS, f"{left} of {KEYS} keys are left")
 

@@ -73,13 +73,14 @@ fn bytes_of(pool: &Pool, segments: impl Iterator<Item = Segment>) -> u64 {
 }
 
 /// The bytes of live records that the pool may hold, if it is to take writes while any one zone is away. Zero if
-/// that would stop some partition's seats.
+/// that would stop some partition's seats, or the zones are in doubt.
 pub fn capacity_without_a_zone(pool: &Pool) -> u64 {
     let zones = pool.zones();
     let room_without = |lost: &Vec<MemberId>| {
         room::room_apart(pool, &Vec::from_iter(zones.iter().filter(|&zone| zone != lost).cloned()))
     };
-    let least = zones.iter().map(room_without).min().filter(|_| zones.len() >= 3 && pool.layout().copies > 1);
+    let is_spread = zones.len() >= 3 && pool.layout().copies > 1 && pool.doubt_of_zones().is_none();
+    let least = zones.iter().map(room_without).min().filter(|_| is_spread);
     (least.unwrap_or(0) as f64 * FULLEST_WITHOUT_A_ZONE) as u64
 }
 
@@ -88,6 +89,8 @@ pub async fn zone_warning(pool: &Pool, found: &Wholeness, used_bytes: u64) -> Op
     let (zones, capacity) = (pool.zones().len(), capacity_without_a_zone(pool));
     if pool.layout().copies == 1 {
         return Some("the pool keeps one copy; see `tenure migrate`".into());
+    } else if let Some(doubt) = pool.doubt_of_zones() {
+        return Some(doubt);
     } else if zones < 3 {
         return Some(format!(
             "it takes three zones or hosts, and the pool has {zones}; add memory nodes in another"

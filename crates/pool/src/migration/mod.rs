@@ -356,6 +356,7 @@ fn new_pool(
         let domain = if is_kept { entry.domain } else { domain_of(zone, &entry.address) };
         if phase == Phase::Proposed {
             (entry.domain, entry.revision) = (domain, entry.revision + 1);
+            entry.has_no_zone &= zone.is_none();
         }
         is_as_asked &= zone.is_none() || entry.domain == domain;
         pool.learn(member.id, entry);

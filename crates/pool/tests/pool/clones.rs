@@ -188,15 +188,42 @@ async fn open_copy(copies: &[TestNode], count: usize) -> Pool {
     worker
 }
 
+async fn find_the_original(worker: &Pool) {
+    eventually(async || word(worker, MOVED).await.unwrap_err().to_string().contains(VERDICT).then_some(()))
+        .await
+}
+
+#[test]
+fn a_whole_copy_is_served_only_once_it_is_declared_to_be_the_pool() {
+    run(async {
+        for (members, copy_count) in [(4, 2), (4, 1), (1, 1)] {
+            let (mut nodes, secrets) = (start(members), Secrets::none());
+            init(&addresses(&nodes), &secrets, &Options { copies: copy_count, ..options() }, format)
+                .await
+                .unwrap();
+            let copies = copy_all(&mut nodes);
+            let (worker, all) = (open_copy(&copies, members).await, (0..members as u16).map(MemberId));
+            for member in all.clone() {
+                await_bar(&worker, member).await;
+            }
+            for copy in &copies {
+                set_address(&operate(&copies).await, copy.address(), async || Ok(())).await.unwrap();
+            }
+            for member in all {
+                eventually(async || word(&worker, member).await.ok()).await;
+            }
+        }
+    });
+}
+
 #[test]
 fn a_worker_of_a_plain_copy_stops_at_the_first_node_of_the_original_that_it_finds() {
     run(async {
         let mut nodes = four_members(2).await;
         let copies = copy_all(&mut nodes);
         let running = open_copy(&copies, 4).await;
-        let written = write(&running, MOVED).await;
         nodes[1].restart();
-        eventually(async || word(&running, MOVED).await.map(|word| assert_eq!(word, written)).err()).await;
+        find_the_original(&running).await;
         await_stop(&running).await;
 
         match Pool::open(&addresses(&copies), &Secrets::none()).await {
@@ -301,6 +328,13 @@ fn a_silent_address_is_taken_for_a_replaced_members_only_if_that_had_it() {
         nodes.iter_mut().for_each(TestNode::restart);
         await_bar(&open(&given).await, MOVED).await;
 
+        // Like a proxy, it leads to the member, and resolves otherwise.
+        let mut indirect = addresses(&given);
+        indirect[3] = indirect[3].replace("127.0.0.1", "0.0.0.0");
+        let worker = Pool::open(&indirect, &Secrets::none()).await.unwrap();
+        write(&worker, MemberId(3)).await;
+        await_bar(&worker, MOVED).await;
+
         for node in nodes.iter().chain(&given[2..]) {
             forget_former_addresses(node).await;
         }
@@ -317,13 +351,10 @@ fn no_worker_of_a_process_gets_another_reply_once_one_has_found_a_second_pool() 
         // This one has nothing to find by itself.
         let others = four_members(2).await;
         let bystander = open(&others).await;
-        for worker in [&finder, &bystander] {
-            worker.share_forks(&news);
-            write(worker, MOVED).await;
-        }
+        [&finder, &bystander].into_iter().for_each(|worker| worker.share_forks(&news));
+        write(&bystander, MOVED).await;
         nodes[1].restart();
-        eventually(async || word(&finder, MOVED).await.err()).await;
-        finder.superseded().await;
+        find_the_original(&finder).await;
         assert!(word(&bystander, MOVED).await.is_err());
     });
 }

@@ -386,6 +386,7 @@ impl Recipe {
             "C34" => Recipe::Drill(Drill::MixedCopies),
             "D3" => Recipe::Drill(Drill::DamagedEnd),
             "C26.alias" => Recipe::Drill(Drill::PlainCopy),
+            "C48" => Recipe::Drill(Drill::OutdatedCopy),
             "C20.dropped" => Recipe::Drill(Drill::AbandonedDrain),
             "C24" => Recipe::Drill(Drill::ReturningMembers),
             "C20.stale" | "C24.third" | "C30" => Recipe::StandingOrder,

@@ -44,7 +44,7 @@ fn complete(command: Command) -> Command {
     let complete_flag = |flag: Arg| {
         let takes_address = flag.get_value_names().is_some_and(|names| names[0].starts_with("HOST:PORT"))
             && flag.get_value_parser().type_id() == TypeId::of::<String>();
-        let takes_zone = ["zone", "zones"].contains(&flag.get_id().as_str());
+        let takes_zone = ["zone", "zones", "zone_of_node"].contains(&flag.get_id().as_str());
         let flag = match () {
             () if takes_address => flag.value_parser(flags::address),
             () if takes_zone => flag.value_parser(flags::zone),
@@ -57,8 +57,10 @@ fn complete(command: Command) -> Command {
     command.mut_args(complete_flag).mut_subcommands(complete)
 }
 
+/// C49: `TENURE_ZONE` says where this process runs, so it does not set a flag that says where another does.
 fn variable_of(flag: &Arg) -> Option<String> {
-    Some(format!("TENURE_{}", flag.get_long()?.to_uppercase().replace('-', "_")))
+    let long = flag.get_long().filter(|_| flag.get_id() != "zone_of_node")?;
+    Some(format!("TENURE_{}", long.to_uppercase().replace('-', "_")))
 }
 
 /// `bench` either starts a cluster or is given one, and refuses the other way's flags. Their variables may be set for

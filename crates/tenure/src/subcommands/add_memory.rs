@@ -15,9 +15,9 @@ pub struct Args {
     /// The new memory node, already running on an empty directory. HOST:7100-7107 adds those eight
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::addresses)]
     address: flags::Addresses,
-    /// Its zone, if `init` was given zones
-    #[arg(long, value_name = "NAME")]
-    zone: Option<String>,
+    /// Its zone, which is required if `init` was given zones. TENURE_ZONE does not set it: that is the caller's own
+    #[arg(long = "zone", value_name = "NAME")]
+    zone_of_node: Option<String>,
     #[command(flatten)]
     patience: Patience,
 }
@@ -30,8 +30,13 @@ pub fn run(args: Args) -> Result<()> {
         args.patience.retry(async || tenure_partition::insist_on_room_at(&pool, &addresses).await).await?;
         for address in &addresses {
             let add = async || {
-                tenure_pool::add_member(&pool, address, args.zone.as_deref(), tenure_partition::format_member)
-                    .await
+                tenure_pool::add_member(
+                    &pool,
+                    address,
+                    args.zone_of_node.as_deref(),
+                    tenure_partition::format_member,
+                )
+                .await
             };
             match args.patience.retry(add).await {
                 Ok(member) => writeln!(io::stdout(), "Added {address} as memory node {member}.")?,

@@ -49,6 +49,8 @@ pub struct Survey {
     /// Why not, and what to do.
     zone_warning: Option<String>,
     zones: usize,
+    /// If not, each host counts as one.
+    zones_are_named: bool,
     /// A repair has been ordered, and has not ended.
     repairing: bool,
     /// The standing order: how long a memory node may be away before it is declared lost.
@@ -166,6 +168,7 @@ impl Surveyor {
             can_lose_a_zone: zone_warning.is_none() && absent.is_empty(),
             zone_warning,
             zones: pool.zones().len(),
+            zones_are_named: pool.has_named_zones(),
             repairing: orders.is_some_and(|orders| orders.open_repair().is_some()),
             repair_after_seconds: orders.and_then(|orders| Some(orders.repair_after()?.as_secs())),
             repair_waits: repair_waits(pool, orders).await,

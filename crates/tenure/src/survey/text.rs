@@ -30,7 +30,8 @@ impl Display for Survey {
         match (self.copies, self.safe_to_stop_a_memory_node) {
             (1, _) => writeln!(formatter, "One copy: a memory node that stops takes its keys with it")?,
             (_, true) if self.can_lose_a_zone => {
-                writeln!(formatter, "Two copies: any one memory node can be stopped, or a whole zone")?
+                let unit = if self.zones_are_named { "zone" } else { "host" };
+                writeln!(formatter, "Two copies: any one memory node can be stopped, or a whole {unit}")?
             }
             (_, true) => writeln!(formatter, "Two copies: any one memory node can be stopped")?,
             (_, false) => writeln!(

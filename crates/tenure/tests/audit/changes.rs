@@ -81,6 +81,7 @@ fn a_node_that_dies_as_a_drain_begins_stops_no_key_and_can_be_replaced() {
     let (_, address) = spare(&mut trial);
     trial.repair(&["--lost", "2", "--address", &address]);
     [0, 1].into_iter().for_each(|member| destroy(&mut trial, Memory(member)));
+    trial.fleet.add_to_pool_flags(&address);
     verify_afresh(&mut trial, &ballast);
 }
 

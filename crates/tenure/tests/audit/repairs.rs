@@ -73,7 +73,9 @@ fn every_machine_is_lost_in_turn_and_replaced() {
     destroy(&mut trial, Memory(members[2]));
     let replacement = trial.fleet.add_memory().unwrap();
     trial.await_listening(replacement);
-    trial.repair(&["--lost", &members[2].to_string(), "--address", &trial.address(replacement).to_string()]);
+    let address = trial.address(replacement).to_string();
+    trial.repair(&["--lost", &members[2].to_string(), "--address", &address]);
+    trial.fleet.add_to_pool_flags(&address);
     finish(trial, &ballast, recording, Memory(members[0]));
 }
 

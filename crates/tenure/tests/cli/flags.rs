@@ -70,6 +70,8 @@ fn every_flag_of_every_subcommand_has_a_variable() {
     for name in subcommands {
         let help = succeeds(&format!("{name} --help"));
         let flags = help.lines().filter(|line| line.starts_with("      --")).count();
+        // C49: all but the added node's zone.
+        let flags = flags - usize::from(name == "add-memory");
         assert!(flags > 0 && help.matches("[env:").count() >= flags, "{help}");
     }
 }

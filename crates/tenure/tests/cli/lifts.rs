@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
@@ -11,9 +11,7 @@ use tenure_fleet::{Config, Fleet};
 
 use crate::migrations::migrate_until;
 use crate::support::{BINARY, Tenure, eventually, fails, memory_line, port, succeeds};
-use crate::upgrades::{check_expected, fixtures, unpack};
-
-const FIXTURES_HOST: Ipv4Addr = Ipv4Addr::new(127, 77, 0, 1);
+use crate::upgrades::{check_expected, fixtures, record_addresses, unpack};
 
 fn of_format_3() -> Vec<PathBuf> {
     let is_of_format_3 = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("0.3.");
@@ -57,12 +55,13 @@ fn a_lift_survives_a_crash_of_every_process_at_every_step() {
 fn a_pool_is_lifted_without_a_member_that_is_down_which_follows_later_or_is_replaced() {
     for remedy in ["migrate", "repair", "repair --lost 2"] {
         let (mut fleet, directory) = start(&of_format_3()[0]);
+        record_addresses(fleet.pool().split(',').map(Into::into).collect());
         fleet.kill(Memory(2)).unwrap();
         fails(&format!("migrate --wait 0s --pool {}", fleet.pool()), "that are up have been migrated");
         let node = fleet.add_compute().and_then(|node| fleet.address(node)).unwrap();
         let (port, mut replacement) = (port(), None);
         let remedy = if remedy.contains("--lost") {
-            let spare = SocketAddr::new(FIXTURES_HOST.into(), port.address.port());
+            let spare = port.address;
             replacement.replace(Tenure::start(&memory_line(spare, &directory.path().join("spare"))));
             eventually("the spare to listen", || TcpStream::connect(spare).ok());
             format!("{remedy} --address {spare}")

@@ -20,7 +20,7 @@ use tenure_pool::{Lane, MemberId, MigrationOptions, Pool};
 use tenure_verbs::Secrets;
 
 use crate::support::{BINARY, Tenure, call, check_keys, fails, port, succeeds, write_keys};
-use crate::upgrades::{check_expected, fixtures, unpack};
+use crate::upgrades::{check_expected, fixtures, record_addresses, unpack};
 
 const TRIALS_AT_ONCE: usize = 4;
 
@@ -37,7 +37,9 @@ impl Grown {
             let disk = directory.path().join(Memory(number).to_string());
             TestNode::start_with(mebibytes << 20, |config| config.dir = disk)
         };
-        Grown { nodes: [1, 1, 1, 3, 3].into_iter().enumerate().map(start).collect(), directory }
+        let pool = Grown { nodes: [1, 1, 1, 3, 3].into_iter().enumerate().map(start).collect(), directory };
+        record_addresses(pool.addresses());
+        pool
     }
 
     fn addresses(&self) -> Vec<String> {

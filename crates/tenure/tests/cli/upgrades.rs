@@ -9,6 +9,9 @@ use std::{fs, thread};
 use tempfile::TempDir;
 use tenure_fleet::NodeId::{Compute, Memory};
 use tenure_fleet::{Client, ClientOptions, Config, Fleet, Gateway, Reply};
+use tenure_host::os::block_on;
+use tenure_pool::checksum;
+use tenure_verbs::{Link, Secrets};
 
 use crate::load::Load;
 use crate::support::{
@@ -71,6 +74,37 @@ pub fn unpack(fixture: &Path) -> TempDir {
     let directory = TempDir::new().unwrap();
     assert!(Command::new("tar").arg("-xzf").arg(fixture).current_dir(&directory).status().unwrap().success());
     directory
+}
+
+/// Has each disk of a fixture record the ports that they have now, as its own release's `move-memory` would.
+pub fn record_addresses(addresses: Vec<String>) {
+    const ENTRY_BYTES: u32 = 256;
+    let record = async |link: &Link, (member, address): (u64, &String)| {
+        let place = 256 + member * u64::from(ENTRY_BYTES);
+        let mut entry = link.read(place, ENTRY_BYTES).await.unwrap().to_vec();
+        let (fields, sum) = entry.split_last_chunk_mut().unwrap();
+        assert_eq!(*sum, checksum(fields).to_le_bytes());
+        // Its revision, the address's length, and the address.
+        fields[44] += 1;
+        fields[50] = address.len() as u8;
+        fields[52..80].fill(0);
+        fields[52..][..address.len()].copy_from_slice(address.as_bytes());
+        *sum = checksum(fields).to_le_bytes();
+        link.write(place, ENTRY_BYTES, entry.into()).await.unwrap();
+    };
+    for disk in &addresses {
+        eventually("a memory node to answer", || {
+            let (disk, addresses) = (disk.clone(), addresses.clone());
+            let record_all = async move {
+                let link = Link::connect(&disk, &Secrets::none(), Default::default()).await.ok()?;
+                for member in (0..).zip(&addresses) {
+                    record(&link, member).await;
+                }
+                Some(())
+            };
+            block_on(record_all).unwrap()
+        });
+    }
 }
 
 fn flatten(reply: Reply) -> String {

@@ -169,7 +169,7 @@ async fn share_a_seat_with_a_clone(cluster: &Rc<Cluster>) -> Outcome {
     Ok(if reaches_originals { outcome } else { Ok(()) }?)
 }
 
-/// All three are copied and no move is recorded. The original comes back while a worker serves the copy.
+/// All three are copied and no move is recorded. The original comes back while a worker tries to serve the copy.
 pub async fn meet_a_plain_copy(cluster: &Rc<Cluster>) -> Outcome {
     Puppet::owner(cluster).await?.kill();
     let originals = cluster.memory_nodes();
@@ -179,6 +179,26 @@ pub async fn meet_a_plain_copy(cluster: &Rc<Cluster>) -> Outcome {
         original.ailment.set(None);
     }
     insist_on_no_trace_of(cluster, &stranger).await
+}
+
+/// C48: the original takes a write after it was copied. A worker is given the copies, and cannot reach it.
+pub async fn read_an_outdated_copy(cluster: &Rc<Cluster>) -> Outcome {
+    Puppet::owner(cluster).await?.kill();
+    let fork = Vec::from_iter(cluster.memory_nodes().into_iter().map(|it| (it, cluster.add_memory_node())));
+    let (world, machine) = (&cluster.world, cluster.new_machine());
+    for (original, copy) in &fork {
+        cluster.replace_disk(copy, original.drive.platters.borrow().clone());
+        world.network.cut(world, machine, original.machine, 1000 * NOTICE);
+    }
+    let owner = Puppet::owner(cluster).await?;
+    owner.write().await?;
+    let swap = || fork.iter().for_each(|(original, copy)| cluster.swap_places(original, copy));
+    swap();
+    let stranger = Puppet::start_on(cluster, machine).await;
+    swap();
+    let stranger = stranger?;
+    _ = (stranger.take_over().await, stranger.read().await);
+    read_afresh(cluster, &[&owner, &stranger]).await
 }
 
 /// C34: a worker is given copies of two members beside the third itself, while their originals are down.

@@ -88,6 +88,8 @@ pub enum Drill {
     Clones,
     /// A drill: the same, with no move recorded
     PlainCopy,
+    /// A drill: a worker is given a whole copy, whose original has taken a write since
+    OutdatedCopy,
     /// A drill: a worker is given two copied directories beside one of the original
     MixedCopies,
     /// A drill: an owner wakes to seats of a level that it cannot read
@@ -275,6 +277,7 @@ impl Drill {
             EarlierHeir => Some(2),
             Overlaps | GatewaysSearch => Some(2),
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove | Clones | PlainCopy | MixedCopies => Some(2),
+            OutdatedCopy => Some(2),
             FoldedCopies | RestartBesideTheAbsent | RestartBesideTheRotten | ReturningMembers | LastRoot => {
                 Some(2)
             }
@@ -368,6 +371,7 @@ impl Drill {
             Drill::TwinInAMove => told(twins::twin_in_a_move(cluster).await),
             Drill::Clones => told(clones::meet_a_clone(cluster).await),
             Drill::PlainCopy => told(clones::meet_a_plain_copy(cluster).await),
+            Drill::OutdatedCopy => told(clones::read_an_outdated_copy(cluster).await),
             Drill::MixedCopies => told(clones::mix_copies_with_the_original(cluster).await),
             Drill::DamagedEnd => told(marks::damage_the_journals_end(cluster).await),
             Drill::NewerSeats => told(levels::wake_to_newer_seats(cluster).await),

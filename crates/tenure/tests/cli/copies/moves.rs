@@ -51,7 +51,7 @@ fn no_command_changes_a_pool_through_addresses_that_mix_it_with_its_copy() {
 fn a_compute_node_that_finds_a_pool_beside_its_copy_names_both_and_serves_neither_for_good() {
     let (mut original, mut copy) = original_and_copy();
     copy.restart_compute();
-    copy.read(KEYS);
+    copy.compute.as_ref().unwrap().expect("run `tenure move-memory`");
     original.start(1);
     let (old, new) = (original.memory[1].address, copy.memory[1].address);
     let compute = copy.compute.as_mut().unwrap();
@@ -63,6 +63,7 @@ fn a_compute_node_that_finds_a_pool_beside_its_copy_names_both_and_serves_neithe
     assert!(matches!(reply, Reply::Error(_)), "{reply:?}");
     compute.signal(Signal::TERM);
     assert!(!compute.wait().success());
+    (0..3).for_each(|member| copy.move_to(member, 1));
     copy.restart_compute();
     copy.read(KEYS);
 }

@@ -55,6 +55,48 @@ fn a_pool_that_has_gained_a_third_zone_survives_either_of_the_first() {
 }
 
 #[test]
+fn a_node_joins_a_pool_of_named_zones_only_with_a_zone_that_was_given_for_it() {
+    let mut site = Site::new(&[1, 2, 3], 16, "--zones a,b,c");
+    // Its members no longer show whether they ever had zones.
+    (0..3).for_each(|member| site.move_to(member, 11 + member as u8));
+    let line = site.start_another(4, "");
+    let mut from_a_compute_node = Tenure::start_with(&line, |command| _ = command.env("TENURE_ZONE", "a"));
+    assert!(!from_a_compute_node.wait().success());
+    from_a_compute_node.expect("give --zone");
+    succeeds(&format!("{line} --zone b"));
+    site.restart_compute();
+    let status = site.await_status("can_lose_a_zone");
+    assert!(status["zones"] == 3 && status["zones_are_named"] == true, "{status}");
+}
+
+#[test]
+fn hosts_that_a_pool_has_left_do_not_pass_for_zones() {
+    let mut site = Site::new(&[1, 2, 3, 4], 16, "");
+    (0..).zip([11, 11, 12, 13]).for_each(|(member, host)| site.move_to(member, host));
+    let status = site.status();
+    assert!(status["zones"] == 3 && status["zones_are_named"] == false, "{status}");
+    succeeds(&site.start_another(14, ""));
+}
+
+#[test]
+fn one_machine_does_not_pass_for_three_zones() {
+    let mut site = Site::uninitialised(&[1; 3], 16);
+    // It leads to this machine, and is not on loopback.
+    let addresses = Vec::from_iter(site.memory.iter().map(|node| format!("0.0.0.0:{}", node.address.port())));
+    site.listed = Some(addresses.join(","));
+    succeeds(&site.line("init --zones a,b,c"));
+    site.restart_compute();
+    let status = site.await_status(SAFE);
+    assert_eq!(status["can_lose_a_zone"], false);
+    assert!(status["zone_warning"].as_str().unwrap().contains("run on one machine"), "{status}");
+    eventually("the compute node to doubt the zones", || {
+        let fields = Client::connect(site.port.address).ok()?.fields(&["INFO"]).ok()?;
+        let shown = ["pool_zones_in_doubt", "pool_capacity_without_a_zone_bytes"].map(|name| &*fields[name]);
+        (shown == ["1", "0"]).then_some(())
+    });
+}
+
+#[test]
 fn seats_that_no_owner_has_moved_yet_are_found_without_the_one_that_stays() {
     let mut site = Site::new(&[1; 3], 32, "");
     site.write(0..500);
