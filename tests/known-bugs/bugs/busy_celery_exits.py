@@ -14,7 +14,7 @@ from harness.script import main
 
 def case(lab, control):
     cluster = Cluster(lab, compute=1, mib=48, partitions=8)
-    worker = Worker(lab, cluster, follows_manual=True)
+    worker = Worker(lab, cluster)
     worker.send("[bill.delay(n, 0.01) for n in range(1500)]")
     wait_for(lambda: len(worker.ran.read_text().split()) > 20, "the worker is busy", 40)
     cluster.compute[0].signal(signal.SIGSTOP)

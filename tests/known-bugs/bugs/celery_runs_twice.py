@@ -1,6 +1,6 @@
-"""A Celery worker that gossips runs tasks twice when any node dies.
+"""A Celery worker has the user that docs/messaging.md gives it, and gossips against its advice. Then a node dies.
 
-Right: each runs once. --manual and --control start the worker as docs/messaging.md says.
+Right: it is refused at its start, or each task runs once. --manual and --control start it as the manual says.
 """
 
 import collections
@@ -8,15 +8,19 @@ import sys
 import time
 
 from harness.celery import Worker
-from harness.checks import Bug, wait_for
+from harness.checks import Bug, check, wait_for
 from harness.cluster import Cluster
 from harness.script import main
 
 
 def case(lab, control):
     cluster = Cluster(lab, compute=2, mib=48, partitions=8)
-    worker = Worker(lab, cluster, control or "--manual" in sys.argv)
+    gossips = not control and "--manual" not in sys.argv
+    worker = Worker(lab, cluster, gossips)
     send, ran, log = worker.send, worker.ran, worker.log
+    if not ran.read_text():
+        check(gossips and "psubscribe" in log.read_text(), f"the worker exited: {log.read_text()}")
+        return "the worker was refused its subscription, and ran no task"
     send("[bill.delay(n) for n in range(20)]")
     time.sleep(1)
     next(it for it in cluster.compute if it is not cluster.owner("{1}")).kill()

@@ -28,22 +28,21 @@ def bill(n, seconds=0.7):
 
 
 class Worker:
-    """It has run one task when it is returned. Each task adds its argument to the file `ran`."""
+    """It has been sent one task when it is returned. Each task adds its argument to the file `ran`."""
 
-    def __init__(self, lab, cluster, follows_manual):
+    def __init__(self, lab, cluster, gossips=False):
         self.folder, self.ran, self.log = lab.folder, lab.folder / "ran", lab.folder / "worker.log"
         address, users = free_address(), lab.folder / "users.acl"
-        users.write_text(
-            "user default on nopass ~* &* +@all\nuser celery on >secret unguarded-watch db=1,2 ~* &* +@all -@admin\n"
-        )
+        user = re.search(r"user celery .*", MANUAL.read_text())[0].replace("PASSWORD", "secret")
+        users.write_text(f"user default on nopass ~* &* +@all\n{user}\n")
         nodes = ",".join(text(it.address) for it in cluster.compute)
         cluster.node(["gateway", "--acl-file", str(users), "--cluster", nodes], address).start()
         wait_for(lambda: Connection(address).call("GET", "key") is None, "it serves")
         (lab.folder / "rides.py").write_text(TASKS % text(address))
         self.ran.touch()
-        flags = re.search(r"celery -A rides worker(.*)", MANUAL.read_text())[1].split()
+        flags = [] if gossips else re.search(r"celery -A rides worker(.*)", MANUAL.read_text())[1].split()
         self.process = subprocess.Popen(
-            [sys.executable, "-m", "celery", "-A", "rides", "worker", "-c", "2", *flags * follows_manual],
+            [sys.executable, "-m", "celery", "-A", "rides", "worker", "-c", "2", *flags],
             cwd=lab.folder,
             stdout=self.log.open("w"),
             stderr=subprocess.STDOUT,
@@ -52,7 +51,7 @@ class Worker:
         )
         lab.cleanup.callback(self.kill)
         self.send("bill.delay('first')")
-        wait_for(self.ran.read_text, "the worker runs a task", 40)
+        wait_for(lambda: self.ran.read_text() or self.process.poll() is not None, "the worker runs a task or exits", 40)
 
     def send(self, program):
         subprocess.run([sys.executable, "-c", f"from rides import bill; {program}"], cwd=self.folder, check=True)
