@@ -11,4 +11,4 @@
 - **Second fix:** If it fetched a map in the 100 ms before the old owner acted, messages still came twice. Now it gets only what its own node has posted, and any other message disconnects it. Relayed slots keep the first rule alone.
   With a map fetched every 20 ms through two joins, real ioredis got 424 of 20,256 messages twice before, and 0 of 16,800 after. While reconnecting it missed 44 before, and 278 after.
   The test is `such_a_library_gets_no_message_from_both_owners_just_after_a_move`.
-- **Left:** Other libraries keep their subscriptions through moves, so node-redis's `SUNSUBSCRIBE` may go to the wrong node.
+- **The rest** is [B513](B513-node-redis-hears-twice.md).

@@ -48,6 +48,9 @@ pub enum Quirk {
     PipelinesByNode,
     /// Its cluster client cannot select a database, so one that has selected asks only one node. `a_client_that_adds_up`.
     SelectsOnOneNode,
+    /// It never has a sharded channel at two nodes, and copes badly with being sent after one.
+    /// `a_sharded_subscription_stays_at_no_former_owner`.
+    KeepsItsChannels,
 }
 
 pub const IOREDIS: &str = "ioredis";
@@ -60,6 +63,7 @@ const LIBRARIES: [(&[&str], &[Quirk]); 12] = [
     (
         &["redis-py"],
         &[
+            KeepsItsChannels,
             HasFewTries,
             ResendsWholePipelines,
             TimesEachReply,
@@ -68,10 +72,21 @@ const LIBRARIES: [(&[&str], &[Quirk]); 12] = [
             ScansEveryNode,
         ],
     ),
-    (&["valkey-py"], &[HasFewTries, ResendsWholePipelines, TimesEachReply, KnowsOnlyLoading, ScansEveryNode]),
+    (
+        &["valkey-py"],
+        &[
+            KeepsItsChannels,
+            HasFewTries,
+            ResendsWholePipelines,
+            TimesEachReply,
+            KnowsOnlyLoading,
+            ScansEveryNode,
+        ],
+    ),
     (
         &["go-redis"],
         &[
+            KeepsItsChannels,
             HasFewTries,
             ResendsWholePipelines,
             ResendsBehindRefusals,
@@ -80,14 +95,14 @@ const LIBRARIES: [(&[&str], &[Quirk]); 12] = [
             SelectsOnOneNode,
         ],
     ),
-    (&[NAMELESS_GO_REDIS], &[ResendsBehindRefusals]),
+    (&[NAMELESS_GO_REDIS], &[KeepsItsChannels, ResendsBehindRefusals]),
     (&[NAMELESS_REDIS_RS], &[ResendsAroundRefusals]),
     (&[IOREDIS, "iovalkey"], &[ScattersRedirects, ForgetsNodes, SendsScriptsOnce]),
     (
         &["node-redis"],
         &[ScattersRedirects, ScansInOrder, ScansEveryNode, FailsLeaversRequests, PipelinesBySlot],
     ),
-    (&["glide"], &[ScattersRedirects, ScansFromFirstSlot, ScansEveryNode]),
+    (&["glide"], &[KeepsItsChannels, ScattersRedirects, ScansFromFirstSlot, ScansEveryNode]),
     (&[BLOCKING_REDIS_RS], &[AsksWhereRedirected, PipelinesByNode, ResendsAroundRefusals]),
     (&["redis-rs"], &[AsksWhereRedirected, ResendsAroundRefusals]),
     (&["lettuce"], &[ScansEveryNode]),

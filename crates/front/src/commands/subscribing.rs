@@ -122,8 +122,9 @@ fn add(
     };
     let subscriptions = &mut *audience.subscriptions.borrow_mut();
     subscriptions.entry(connection.id).or_insert_with(|| {
-        let (on_since, changes, heard_early) = Default::default();
-        Subscription { connection: connection.clone(), made_at: all.moment(), on_since, changes, heard_early }
+        let (on_since, changes, heard_early, has_gap) = Default::default();
+        let (connection, made_at) = (connection.clone(), all.moment());
+        Subscription { connection, made_at, on_since, changes, heard_early, has_gap }
     });
     // A repeat waits for the owners too, since they may yet refuse the first.
     news::set_topic(front, topic, subscriptions.len() as u32, confirmations);

@@ -71,8 +71,8 @@ fn doubt_feeds(front: &Front, round: usize) {
         }
     }
     for feeds in by_node.values() {
-        if feeds.iter().any(|feed| feed.is_doubted.get()) {
-            feeds.iter().for_each(|feed| feed.doubt());
+        if feeds.iter().any(|feed| feed.doubted.get().is_some()) {
+            feeds.iter().for_each(|feed| _ = feed.doubt());
         } else {
             feeds[round % feeds.len()].doubt();
         }

@@ -1,5 +1,5 @@
-//! S97: a library that follows its sharded channels from owner to owner has each only at the node that its map names. Any
-//! other redirects it, or disconnects it if it has subscribed already. Else it would get each message once from each.
+//! S97: on the cluster port, a sharded subscription lives only at the node that its client's map names, as on Valkey. A
+//! library subscribes and unsubscribes there, so one that stayed at a former owner would bring each message a second time.
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -7,35 +7,106 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_commands::Message;
-use tenure_host::{sleep, timeout};
+use tenure_host::{Instant, hooks, now, sleep, timeout};
+use tenure_orders::NodeId;
 use tenure_orders::news::{Kind, Topic};
 use tenure_resp::key_slot;
 
-use crate::client::{Connection, Port};
+use super::hearing::push;
+use crate::client::{Connection, Port, Quirk};
 use crate::routing;
 use crate::state::Front;
-use crate::state::placement::SETTLING;
+use crate::state::placement::{Presence, SETTLING};
 
 /// A partition may leave some time after the routes have changed.
 const LOOK: Duration = Duration::from_secs(1);
 
-/// ioredis's cluster client names such connections so. Its plain client follows nothing.
 fn follows_channels(connection: &Connection) -> bool {
-    connection.port == Port::Cluster && connection.session.borrow().name.contains("-cluster(ssubscriber)")
+    connection.port == Port::Cluster && !connection.has(Quirk::KeepsItsChannels) && !hooks::sabotaged("S97")
+}
+
+/// The node that the client's map names in place of the slot's owner.
+fn stand_in(front: &Front, connection: &Connection, slot: u16) -> Option<NodeId> {
+    let routes = front.placement.routes();
+    let lister = routes.lister.as_ref().filter(|_| slot == 0 && connection.has(Quirk::ScansFromFirstSlot));
+    let relays = routes.relays(slot);
+    lister
+        .map(|it| it.node.id)
+        .or_else(|| Some(relays[routing::relay_for(relays, slot, connection.address)?]))
+}
+
+/// S156: until when a subscription must wait, so that the node that the map named before has learnt of the change.
+pub fn unsettled_until(
+    front: &Front,
+    connection: &Connection,
+    topics: impl Iterator<Item = Topic>,
+) -> Option<Instant> {
+    let followed = topics.take_while(|topic| {
+        topic.kind == Kind::Shard && follows_channels(connection) && !hooks::sabotaged("S156")
+    });
+    let partitions = followed.map(|topic| front.layout.partition_of(key_slot(&topic.name)));
+    partitions.map(|partition| front.placement.changes(partition).settled_at).max().filter(|&at| at > now())
 }
 
 /// `None` if the connection may have the topic here.
 pub fn redirect_for(front: &Front, connection: &Connection, topic: &Topic) -> Option<Bytes> {
     let slot = (topic.kind == Kind::Shard && follows_channels(connection)).then(|| key_slot(&topic.name))?;
-    Some(routing::moved(front, slot, &routing::redirect(front, slot, connection.address)?))
+    Some(routing::moved(front, slot, &elsewhere(front, connection, slot)?))
 }
 
-/// For a message that another node has posted. That node may have given it to the same client, however new the move is.
-/// Only the map of a relayed slot names others than its owner.
-pub(super) fn is_left_behind(front: &Front, connection: &Connection, message: &Message) -> bool {
+/// Unlike a request (S41), a subscription may not stay at another relay than the map's.
+fn elsewhere(front: &Front, connection: &Connection, slot: u16) -> Option<String> {
+    let address = match stand_in(front, connection, slot) {
+        Some(node) => front.placement.routes().node(node)?.address.clone(),
+        None => routing::redirect(front, slot, connection.address)?.to_owned(),
+    };
+    (address != front.config.advertise).then_some(address)
+}
+
+/// Whether another node may give the same client this message, however new the change is.
+pub(super) fn is_left_behind(
+    front: &Front,
+    connection: &Connection,
+    message: &Message,
+    was_posted_here: bool,
+) -> bool {
     message.is_sharded
         && follows_channels(connection)
-        && front.placement.routes().relays(key_slot(&message.channel)).is_empty()
+        && !belongs_here(front, connection, key_slot(&message.channel), was_posted_here)
+}
+
+fn belongs_here(front: &Front, connection: &Connection, slot: u16, is_owner: bool) -> bool {
+    stand_in(front, connection, slot).map_or(is_owner, |node| node == front.config.id)
+}
+
+fn sharded_channels(front: &Front, connection: &Connection) -> Vec<Bytes> {
+    let [first, end] = [Kind::Shard, Kind::Pattern].map(|kind| Topic { kind, name: Bytes::new() });
+    let by_connection = front.subscriptions.by_connection.borrow();
+    by_connection[&connection.id].all.range(first..end).map(|topic| topic.name.clone()).collect()
+}
+
+/// Some libraries act only on Valkey's `sunsubscribe`, and others only on a close, which also tells of the gap (S35).
+pub(super) fn dismiss(front: &Front, connection: &Rc<Connection>) {
+    if connection.is_ending() {
+        return;
+    }
+    hooks::probe("front: a subscriber was sent after its channel");
+    let (channels, protocol) = (sharded_channels(front, connection), connection.session.borrow().protocol);
+    let gone = channels.iter().filter(|channel| {
+        let slot = key_slot(channel);
+        let presence = front.placement.presence(front.layout.partition_of(slot));
+        !belongs_here(front, connection, slot, presence != Presence::Absent)
+    });
+    let farewells = front.encode(protocol, |reply| {
+        for (channel, left) in gone.zip((0..channels.len()).rev()) {
+            reply.push(3);
+            reply.bulk("sunsubscribe");
+            reply.bulk(channel);
+            reply.count(left);
+        }
+    });
+    push(front, connection, farewells);
+    front.clients.end(connection);
 }
 
 /// Never returns.
@@ -44,9 +115,9 @@ pub async fn end_when_left_behind(front: &Front, connection: &Rc<Connection>) {
         let changed = pin!(front.routes_changed().notified());
         sleep(SETTLING).await;
         front.subscriptions.time_slice.pace().await;
-        let has_moved = |topic: &Topic| redirect_for(front, connection, topic).is_some();
-        if front.subscriptions.by_connection.borrow()[&connection.id].all.iter().any(has_moved) {
-            front.clients.end(connection);
+        let has_moved = |channel: &Bytes| elsewhere(front, connection, key_slot(channel)).is_some();
+        if sharded_channels(front, connection).iter().any(has_moved) {
+            dismiss(front, connection);
         }
         timeout(LOOK, changed).await;
     }

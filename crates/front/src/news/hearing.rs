@@ -14,7 +14,7 @@ use tenure_orders::news::{Item, Kind, News, Topic};
 use tenure_orders::{NodeId, PartitionId};
 use tenure_resp::key_slot;
 
-use super::following::is_left_behind;
+use super::following::{dismiss, is_left_behind};
 use crate::client::Connection;
 use crate::replies;
 use crate::state::Front;
@@ -124,7 +124,11 @@ pub(super) fn disconnect(front: &Front, audience: &Audience, gap_at: u64) {
 
 fn disconnect_if(front: &Front, audience: &Audience, has_gap: impl Fn(&Subscription) -> bool) {
     for subscription @ Subscription { connection, .. } in audience.subscriptions.borrow().values() {
-        if has_gap(subscription) && !connection.is_ending() && !hooks::sabotaged("S35.gap") {
+        if !has_gap(subscription) || hooks::sabotaged("S35.gap") {
+            continue;
+        }
+        subscription.has_gap.set(true);
+        if !connection.is_ending() {
             hooks::probe("front: a subscriber was told of a gap");
             front.counters.subscriber_gaps.add();
             front.clients.end(connection);
@@ -147,7 +151,7 @@ pub(super) fn note_refusal(front: &Front, feed: &Feed, topic: &Topic) {
 }
 
 /// Sends what answers no request. It passes a blocked command, which is the last that its connection has taken.
-fn push(front: &Front, connection: &Rc<Connection>, encoded: Bytes) {
+pub(super) fn push(front: &Front, connection: &Rc<Connection>, encoded: Bytes) {
     let ticket = match front.waiters.places.borrow_mut().get_mut(&connection.id) {
         Some(place) => {
             std::mem::replace(place, connection.reserve(connection.session.borrow().waiting_bytes, true))
@@ -193,10 +197,15 @@ async fn deliver(front: Rc<Front>, message: Message, heard: Heard) {
                     change.map_or(connection.session.borrow().restrictions(), |it| it.restrictions.clone());
                 restrictions.is_some_and(|it| !it.show_key(database, key))
             };
-            if *made_at > heard.at || connection.is_ending() || subject.is_some_and(is_hidden) {
+            // A request that ends it is still answered when its connection ends, as with a `QUIT` behind it.
+            let awaits_last_messages = change.is_some_and(|it| !it.is_start) && !connection.is_closed();
+            if *made_at > heard.at || subscription.has_gap.get() || subject.is_some_and(is_hidden) {
                 return;
-            } else if heard.from.is_some() && is_left_behind(&front, connection, &message) {
-                return front.clients.end(connection);
+            } else if connection.is_ending() && !awaits_last_messages {
+                return subscription.has_gap.set(true);
+            } else if is_left_behind(&front, connection, &message, heard.from.is_none()) {
+                subscription.has_gap.set(true);
+                return dismiss(&front, connection);
             } else if connection.output.borrow().reply_bytes() + held_bytes > MOST_UNREAD_BYTES {
                 tracing::warn!(client = %connection.address, "closing a connection: it does not read its messages");
                 front.counters.shed_connections.add();

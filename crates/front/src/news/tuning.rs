@@ -54,10 +54,12 @@ impl Confirmations {
         Confirmations(wanted.map(|feed| (feed.partition, (feed.clone(), feed.check()))).collect())
     }
 
+    /// S155: an owner that has been replaced unawares would say that it has sent everything.
     pub fn ask_about(&mut self, front: &Front, topic: &Topic) {
         let feeds = front.feeds.borrow();
         for feed in partitions_of(front.layout, topic).iter().filter_map(|partition| feeds.get(partition)) {
-            self.0.insert(feed.partition, (feed.clone(), feed.check()));
+            let wanted = if hooks::sabotaged("S155") { feed.check() } else { feed.doubt() };
+            self.0.insert(feed.partition, (feed.clone(), wanted));
         }
     }
 
@@ -123,9 +125,11 @@ async fn keep_tuned(front: Rc<Front>, feed: Rc<Feed>) {
     let send = |listening| tell_owner(&front, feed.partition, listening);
     let mut id = 0;
     while !feed.topics.borrow().is_empty() {
-        if feed.is_doubted.get() || feed.state.get() == State::Closed {
+        let proven = feed.wanted.get();
+        if feed.doubted.get().is_some() || feed.state.get() == State::Closed {
             let proof = prove_ownership(&front, slot).await;
-            feed.is_doubted.set(false);
+            // A read settles no doubt that arose after it began.
+            feed.doubted.update(|doubted| doubted.filter(|&reason| reason > proven));
             if proof.is_err() {
                 break_off(&feed);
                 feed.note_outage();
@@ -135,7 +139,8 @@ async fn keep_tuned(front: Rc<Front>, feed: Rc<Feed>) {
         if front.subscriptions.time_slice.is_over() {
             front.subscriptions.time_slice.next().await;
         }
-        let (wanted, before) = (feed.wanted.get(), feed.state.get());
+        let wanted = if feed.doubted.get().is_some() { proven } else { feed.wanted.get() };
+        let before = feed.state.get();
         let topics = topics_to_send(&feed);
         let sent = Vec::from_iter(topics.iter().map(|(topic, _)| topic.clone()));
         let dropped = topics.iter().filter(|(_, clients)| *clients == 0).map(|(topic, _)| topic.clone());

@@ -40,8 +40,8 @@ pub struct Feed {
     pub wanted: Cell<u64>,
     /// ...and it has answered for this many, with no gap since.
     pub confirmed: Cell<u64>,
-    /// S75: its partition has yet to answer a read.
-    pub is_doubted: Cell<bool>,
+    /// S75: the latest reason that needs its partition to answer a read first, until it has.
+    pub doubted: Cell<Option<u64>>,
     /// When its partition was last found out of reach.
     pub out_of_reach_at: Cell<Instant>,
     /// S77: awaited keys that the owner had no room for, and is to be offered again.
@@ -66,9 +66,10 @@ impl Feed {
         self.wanted.get()
     }
 
-    pub fn doubt(&self) {
-        self.is_doubted.set(true);
-        self.check();
+    /// The same, once it has shown that it is still the owner.
+    pub fn doubt(&self) -> u64 {
+        self.doubted.set(Some(self.check()));
+        self.wanted.get()
     }
 
     pub fn note_outage(&self) {

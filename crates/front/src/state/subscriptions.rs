@@ -47,6 +47,8 @@ pub struct Subscription {
     pub changes: VecDeque<Rc<Change>>,
     /// Where its messages from before its confirmation came from.
     pub heard_early: RefCell<BTreeSet<PartitionId>>,
+    /// S135: it may have missed a message. So it gets no more, its end is not confirmed, and its connection is ending.
+    pub has_gap: Cell<bool>,
 }
 
 impl Subscription {

@@ -348,6 +348,8 @@ impl Recipe {
             "S46" => Recipe::Drill(Drill::NewEvents),
             "S118" | "S119" => Recipe::Drill(Drill::ScriptMessages),
             "S35.backlog" | "S35.gap" | "S135" | "S93" => Recipe::Drill(Drill::Subscribers),
+            "S135.gap" | "S155" => Recipe::Drill(Drill::Unsubscribing),
+            "S97" | "S156" => Recipe::Drill(Drill::Followers),
             "S11.own_clock" => Recipe::Drill(Drill::WrongClock),
             "S11.paused" | "S111" => Recipe::Drill(Drill::StoppedClock),
             "S15" => Recipe::OldDisk,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures_util::future::select;
 use tenure_commands::{Call, ServerCommand};
-use tenure_host::{now, spawn, timeout};
+use tenure_host::{hooks, now, sleep_until, spawn, timeout};
 use tenure_orders::news::{Kind, Topic};
 use tenure_resp::Reply;
 
@@ -24,6 +24,7 @@ const UNSUBSCRIBING_PATIENCE: Duration = Duration::from_millis(200);
 const OWNERS_PATIENCE: Duration = Duration::from_secs(4);
 /// S94: a request that changes more topics than this, in all feeds together, takes the rest in later turns.
 const CHANGES_AT_ONCE: usize = 4096;
+const GAP: &[u8] = b"-ERR earlier messages may have been missed, so this connection is closing\r\n";
 
 fn kind_of(call: &Call) -> Kind {
     match call.command().name {
@@ -82,16 +83,33 @@ fn begin_change(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call, is_
     let ticket = connection.reserve(call.request().frame().len(), false);
     let earlier = own(front, connection).latest_change.replace(change.clone());
     own(front, connection).in_order_below = ticket + 1;
-    let (topics, confirmations) = Default::default();
-    let mut request =
-        Changing { front: front.clone(), connection: connection.clone(), change, topics, confirmations };
-    let has_more = request.take_some(&mut topics_to_change(front, connection, call, 0));
+    let (topics, confirmations, is_cut_off) = Default::default();
+    let mut request = Changing {
+        front: front.clone(),
+        connection: connection.clone(),
+        change,
+        topics,
+        confirmations,
+        is_cut_off,
+    };
+    let unsettled_until = move |front: &Front, connection: &Connection, call: &Call| {
+        news::unsettled_until(
+            front,
+            connection,
+            topics_to_change(front, connection, call, 0).take_while(|_| is_start),
+        )
+    };
+    let has_more = unsettled_until(front, connection, call).is_some()
+        || request.take_some(&mut topics_to_change(front, connection, call, 0));
     if has_more {
         connection.raise_barrier();
     }
     let (front, connection, call) = (front.clone(), connection.clone(), call.clone());
     spawn(async move {
         if has_more {
+            while let Some(settled_at) = unsettled_until(&front, &connection, &call) {
+                sleep_until(settled_at).await;
+            }
             let mut rest = topics_to_change(&front, &connection, &call, request.topics.len());
             while !connection.is_closed() && request.take_some(&mut rest) {
                 front.subscriptions.time_slice.pace().await;
@@ -133,6 +151,8 @@ struct Changing {
     change: Rc<Change>,
     topics: Vec<Topic>,
     confirmations: Confirmations,
+    /// It could not hear from every owner.
+    is_cut_off: bool,
 }
 
 impl Changing {
@@ -167,27 +187,27 @@ impl Changing {
     }
 
     async fn await_owners(&mut self) {
-        let Changing { front, connection, change, topics, confirmations, .. } = self;
-        if !change.is_start {
-            if confirmations.drain(OWNERS_PATIENCE).await.is_none() {
-                front.clients.end(connection);
-            }
-            return;
-        } else if change.outcome.get().is_some() {
+        let Changing { front, connection, change, topics, confirmations, is_cut_off } = self;
+        if change.outcome.get().is_some() {
             return;
         }
         let confirm = async {
-            if topics.iter().any(Topic::may_get_events) {
+            if !change.is_start {
+                return confirmations.drain(OWNERS_PATIENCE).await;
+            } else if topics.iter().any(Topic::may_get_events) {
                 timeout(OWNERS_PATIENCE, news::await_setting(front)).await?;
                 confirmations.ask_again();
             }
             confirmations.try_wait().await
         };
-        if confirm.await.is_none() {
+        *is_cut_off = confirm.await.is_none();
+        if *is_cut_off {
             // S96: ioredis may renew only what was confirmed. The close tells that nothing can be counted on.
             front.clients.end(connection);
         }
-        change.outcome.get_or_init(|| Ok(front.subscriptions.moment()));
+        if change.is_start {
+            change.outcome.get_or_init(|| Ok(front.subscriptions.moment()));
+        }
     }
 
     /// S136: a library takes an error for a request's whole reply, so one that gets an error changes nothing.
@@ -197,8 +217,13 @@ impl Changing {
             (change.outcome.get().cloned().transpose(), call.request().argument_count() > 1);
         let (mut output, mut removals) = (BytesMut::new(), Confirmations::default());
         let (command, count) = (call.command().name, || *own(front, connection).count(kind_of(call)));
+        let mut has_gap = false;
         for topic in self.topics {
             front.subscriptions.time_slice.pace().await;
+            with_subscription(front, connection, &topic, |it| {
+                it.has_gap.update(|has| has || self.is_cut_off);
+                has_gap |= it.has_gap.get();
+            });
             let before = count();
             settle_topic(front, connection, &topic, change, &mut removals);
             if names_topics || count() != before {
@@ -210,7 +235,10 @@ impl Changing {
                 );
             }
         }
-        if is_reset(call) {
+        if has_gap && !change.is_start && !hooks::sabotaged("S135.gap") {
+            assert!(connection.is_ending(), "S35: a gap ends its connection");
+            output = GAP.into();
+        } else if is_reset(call) {
             output.clear();
         } else if output.is_empty() {
             acknowledge(command, None, count(), &mut Reply::new(&mut output, change.protocol));

@@ -15,14 +15,14 @@ use crate::world::{Death, Process};
 const PATIENCE: Duration = Duration::from_secs(20);
 
 /// The first node to start has the partition.
-struct Stage {
+pub struct Stage {
     cluster: Rc<Cluster>,
-    owner: Rc<ComputeNode>,
-    front: Rc<ComputeNode>,
+    pub owner: Rc<ComputeNode>,
+    pub front: Rc<ComputeNode>,
 }
 
 impl Stage {
-    async fn start(cluster: &Rc<Cluster>) -> Stage {
+    pub async fn start(cluster: &Rc<Cluster>) -> Stage {
         let start = || {
             cluster.start_compute_node(None);
             cluster.compute_nodes().pop().expect("it has just started")
@@ -43,7 +43,7 @@ impl Stage {
         }
     }
 
-    fn client(&self) -> Client {
+    pub fn client(&self) -> Client {
         Client::new(self.cluster.workload.clone(), Habits { patience: PATIENCE, ..Habits::default() })
     }
 
@@ -53,7 +53,7 @@ impl Stage {
     }
 
     /// A compute node that pauses is replaced, and drops its clients. A gateway goes on.
-    async fn start_gateway(&self) -> (Rc<Process>, String) {
+    pub async fn start_gateway(&self) -> (Rc<Process>, String) {
         let gateway = self.cluster.start_gateway(self.cluster.new_machine());
         let address = format!("{}{}", gateway.machine.ip(), Client::GATEWAY_PORT);
         while say_at(&address, &mut self.client(), "DEL key").await != Some(Value::Integer(0)) {
@@ -85,11 +85,11 @@ impl Stage {
     }
 }
 
-fn address_of(node: &ComputeNode) -> String {
+pub fn address_of(node: &ComputeNode) -> String {
     format!("{}{}", node.process.machine.ip(), Client::ANY_KEY_PORT)
 }
 
-async fn say_at(address: &str, client: &mut Client, command: &str) -> Option<Value> {
+pub async fn say_at(address: &str, client: &mut Client, command: &str) -> Option<Value> {
     client.exchange(address, vec![command.split(' ').map(Vec::from).collect()]).await.pop()
 }
 

@@ -8,6 +8,7 @@ mod clocks;
 mod clones;
 mod feeds;
 mod folds;
+mod following;
 mod forwarding;
 mod gateway;
 mod hidden;
@@ -41,6 +42,7 @@ mod slow_nodes;
 mod stranding;
 mod suspensions;
 mod twins;
+mod unsubscribing;
 mod witnesses;
 
 use std::rc::Rc;
@@ -198,6 +200,10 @@ pub enum Drill {
     BlockedClients,
     /// A drill: a client has subscribed while its channel's owner leaves or fails
     Subscribers,
+    /// A drill: a client unsubscribes while its last message is held up, or its node has been replaced
+    Unsubscribing,
+    /// A drill: cluster clients follow a sharded channel through joins and relays
+    Followers,
     /// A drill: scripts publish while their channel's owner is out of reach, and while it leaves
     ScriptMessages,
     /// A drill: a function is replaced while a node's clock stands still
@@ -273,7 +279,7 @@ impl Drill {
             UndeclaredKeys | BlockedClients | Subscribers | ReplacedFunction | NewEvents => None,
             Expiries | ScriptMessages | AbandonedLoad => None,
             ScatteredShrinking | ExpiredField | Feed | LostRight | CarelessClients => None,
-            Relays | UnreadFields | RepeatedReading => None,
+            Relays | Followers | Unsubscribing | UnreadFields | RepeatedReading => None,
             EarlierHeir => Some(2),
             Overlaps | GatewaysSearch => Some(2),
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove | Clones | PlainCopy | MixedCopies => Some(2),
@@ -332,7 +338,7 @@ impl Drill {
         match self {
             Drill::SlowNodes => slow_nodes::apply(setup),
             Drill::SlowCallers => sharing::apply(setup),
-            Drill::Relays => relays::apply(setup),
+            Drill::Relays | Drill::Followers => relays::apply(setup),
             Drill::Refills => placing::apply(setup),
             Drill::DeletesInABurst => bursts::apply(setup),
             _ => {}
@@ -449,6 +455,8 @@ impl Drill {
             Drill::BlockedClients => listening::pop_through_faults(cluster).await,
             Drill::ScriptMessages => listening::publish_from_scripts(cluster).await,
             Drill::Subscribers => listening::listen_through_faults(cluster).await,
+            Drill::Unsubscribing => unsubscribing::unsubscribe_across_a_gap(cluster).await,
+            Drill::Followers => following::follow_a_channel(cluster).await,
             Drill::AbandonedLoad => listening::abandon_a_load(cluster).await,
             Drill::ReplacedFunction => listening::call_after_a_pause(cluster).await,
             Drill::CarelessClients => careless::be_careless(cluster).await,

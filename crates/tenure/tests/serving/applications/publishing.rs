@@ -15,6 +15,8 @@ fn a_message_from_any_way_in_reaches_subscribers_on_all_of_them() {
     let ways = ways_in(&mut cluster, &gateway);
     let mut subscribers = ways.map(Wire::connect);
     for wire in &mut subscribers {
+        // It is served a sharded channel on any node's cluster port (S97).
+        wire.call("CLIENT SETINFO LIB-NAME redis-py");
         wire.pipeline(&["SUBSCRIBE news", "PSUBSCRIBE n*", "SSUBSCRIBE news"]).unwrap();
     }
     for mut publisher in ways.map(Wire::connect) {
@@ -78,31 +80,38 @@ fn joins_and_a_leave_lose_no_message_and_keep_each_channels_order() {
     });
 }
 
+/// S97.
 #[test]
-fn a_library_that_follows_its_sharded_channels_is_kept_by_no_former_owner() {
+fn a_sharded_subscription_stays_at_no_former_owner() {
     let mut cluster = Cluster::start(1, 1);
     let subscriptions = Vec::from_iter((0..64).map(|channel| format!("SSUBSCRIBE {channel}")));
-    let (address, ioredis) = (cluster.address(0), "ioredis-cluster(ssubscriber)");
-    let subscribe = |name| {
+    let address = cluster.address(0);
+    let subscribe = |library| {
         let mut wire = Wire::connect(address);
-        wire.call(&format!("CLIENT SETNAME {name}"));
-        (wire.pipeline(&subscriptions).iter().flatten().find_map(moved_to), wire)
+        wire.call(&format!("CLIENT SETINFO LIB-NAME {library}"));
+        (wire.pipeline(&subscriptions).ok().iter().flatten().find_map(moved_to), wire)
     };
-    let [mut follower, mut other] = [ioredis, "other"].map(|name| subscribe(name).1);
-    assert_eq!(follower.call("PING still"), words("pong still"));
+    let followers = ["node-redis", "ioredis", "unknown"].map(|library| subscribe(library).1);
+    let keepers = ["redis-py", "valkey-py", "go-redis", "GlideJS"].map(|library| subscribe(library).1);
     cluster.fleet.add_compute().unwrap();
-    eventually("it is disconnected", || follower.pipeline(&["PING"]).is_err());
-    eventually("it is redirected", || subscribe(ioredis).0 == Some(cluster.address(1)));
-    assert_eq!(other.call("PING still"), words("pong still"));
+    for mut follower in followers {
+        let pushes = Vec::from_iter(std::iter::from_fn(|| follower.receive().ok()));
+        assert!(!pushes.is_empty());
+        assert!(pushes.iter().all(|it| it.as_array().unwrap()[0] == bulk("sunsubscribe")), "{pushes:?}");
+        assert!(follower.pipeline(&["PING"]).is_err());
+    }
+    eventually("it is redirected", || subscribe("unknown").0 == Some(cluster.address(1)));
+    for mut keeper in keepers {
+        assert_eq!(keeper.call("PING still"), words("pong still"));
+    }
 }
 
 #[test]
-fn such_a_library_gets_no_message_from_both_owners_just_after_a_move() {
+fn a_cluster_client_gets_no_message_from_both_owners_just_after_a_move() {
     let mut cluster = Cluster::start(1, 1);
     let subscribe = |address, channel| {
         let mut wire = Wire::connect(address);
-        wire.pipeline(&["CLIENT SETNAME ioredis-cluster(ssubscriber)", &format!("SSUBSCRIBE {channel}")])
-            .unwrap();
+        wire.call(&format!("SSUBSCRIBE {channel}"));
         wire
     };
     let (giver, mut publisher) = (cluster.address(0), cluster.connect(0));
@@ -121,6 +130,7 @@ fn such_a_library_gets_no_message_from_both_owners_just_after_a_move() {
             let mut at_receiver = subscribe(receiver, channel);
             assert!(publisher.call(&format!("SPUBLISH {channel} once")).as_integer() >= Some(1));
             assert_eq!(at_receiver.receive().unwrap(), words(&format!("smessage {channel} once")));
+            assert_eq!(at_giver[channel].receive().unwrap().as_array().unwrap()[0], bulk("sunsubscribe"));
             assert_eq!(at_giver[channel].receive().ok(), None);
         });
         cluster.fleet.add_compute().unwrap();

@@ -79,12 +79,12 @@ fn a_subscriber_that_comes_and_goes_hears_no_message_twice_and_sees_no_hole() {
 }
 
 #[test]
-fn a_subscriber_that_leaves_a_frozen_owner_is_answered_and_disconnected() {
+fn a_subscriber_that_leaves_a_frozen_owner_gets_an_error_and_is_disconnected() {
     let (mut cluster, [gateway]) = with_gateways();
     let mut wire = Wire::connect(gateway.address());
     wire.call("SUBSCRIBE a");
     cluster.fleet.freeze(NodeId::Compute(0)).unwrap();
-    assert_eq!(wire.call("UNSUBSCRIBE"), confirmation("unsubscribe", "a", 0));
+    assert_eq!(error_code(&wire.call("UNSUBSCRIBE")), Some("ERR"));
     assert!(wire.is_closed());
 }
 
