@@ -1,6 +1,6 @@
 //! An order, from when it is taken on until its answer has been given.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::Cell;
 use std::rc::Rc;
 
 use tenure_host::{Instant, Recycled, Signal};
@@ -11,7 +11,7 @@ use crate::channel::numbers::Number;
 use crate::client::{Connection, Ticket};
 use crate::escort::Escort;
 use crate::latency::Timing;
-use crate::state::outbox::Debt;
+use crate::state::outbox::Unanswered;
 
 /// Who waits for the answer.
 pub enum Origin {
@@ -28,15 +28,8 @@ pub struct Awaited {
     pub client: Option<Rc<Connection>>,
     /// Of a `PUBLISH`, which is refused in its connection's order, as other requests are.
     pub place: Option<(Rc<Connection>, Ticket)>,
-    /// S118: of a saved script's message. If that is refused, it is owed: its task is told, and it stays in its lane.
-    pub may_be_owed: bool,
-    pub debt: OnceCell<Debt>,
-}
-
-impl Awaited {
-    pub fn is_owed(&self) -> bool {
-        self.debt.get().is_some()
-    }
+    /// S141: of a saved script's message, which is never refused.
+    pub script: Option<Rc<Unanswered>>,
 }
 
 pub type Operations = Vec<Box<Operation>>;
@@ -103,8 +96,9 @@ impl Operation {
         )
     }
 
-    pub(crate) fn is_owed(&self) -> bool {
-        matches!(&self.origin, Origin::Task(awaited) if awaited.is_owed())
+    /// The saved script whose message it is.
+    pub(crate) fn script(&self) -> Option<&Unanswered> {
+        if let Origin::Task(awaited) = &self.origin { awaited.script.as_deref() } else { None }
     }
 
     #[inline]

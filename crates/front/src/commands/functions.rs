@@ -50,7 +50,7 @@ pub fn call(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
     let eval = Box::new(eval.under(connection.session.borrow().restrictions()));
     let slot = slot.unwrap_or_else(|| scripts::any_slot(front));
     match read {
-        Ok(()) => keyed::admit(front, connection, slot, eval.bytes(), Work::Eval(eval)),
+        Ok(()) => scripts::admit(front, connection, slot, eval.bytes(), Work::Eval(eval)),
         Err(error) => keyed::turn_down(front, connection, slot, &Work::Eval(eval), error),
     }
 }

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use bytes::Bytes;
 use tenure_commands::Call;
 use tenure_scripts::{Library, Precompiled};
 
@@ -13,6 +14,10 @@ use crate::{replies, routing};
 use tenure_host::hooks;
 use tenure_orders::{PartitionId, Work};
 
+const BEHIND_OVERDUE_SCRIPT: Bytes = Bytes::from_static(
+    b"-TRYAGAIN an earlier script waits for a channel that is out of reach; nothing was changed\r\n",
+);
+
 pub fn eval(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
     let slot = match slot_of(&call) {
         Ok(slot) => slot.unwrap_or_else(|| any_slot(front)),
@@ -23,7 +28,15 @@ pub fn eval(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
     let eval = prepare(&front.config.scripts, call, &Precompiled::default())
         .under(connection.session.borrow().restrictions().filter(|_| !hooks::sabotaged("S47.script")));
     note_compiling();
-    keyed::admit(front, connection, slot, eval.bytes(), Work::Eval(Box::new(eval)));
+    admit(front, connection, slot, eval.bytes(), Work::Eval(Box::new(eval)));
+}
+
+/// As [`keyed::admit`], for work that may have a script.
+pub fn admit(front: &Rc<Front>, connection: &Rc<Connection>, slot: u16, request_bytes: usize, work: Work) {
+    if front.outbox.bars(slot, &work) {
+        return keyed::turn_down(front, connection, slot, &work, BEHIND_OVERDUE_SCRIPT);
+    }
+    keyed::admit(front, connection, slot, request_bytes, work);
 }
 
 /// A script may just have taken long to compile. A look at the clock ends the turn's time slice if so.

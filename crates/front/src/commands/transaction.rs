@@ -165,7 +165,7 @@ pub fn exec(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) {
         let work = Work::Transaction(Arc::new(transaction));
         let slot = pending.slot.unwrap_or_else(|| scripts::slot_for_keyless(front, work.slot_of_message()));
         return match catalog_read {
-            Ok(()) => keyed::admit(front, connection, slot, pending.bytes, work),
+            Ok(()) => scripts::admit(front, connection, slot, pending.bytes, work),
             Err(error) => keyed::turn_down(front, connection, slot, &work, error),
         };
     }

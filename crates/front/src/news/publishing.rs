@@ -5,27 +5,24 @@
 //! One from a transaction or a script leaves when that has been saved.
 //! A connection's messages leave in the order of its requests, however they were made.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tenure_commands::Message;
-use tenure_host::{hooks, spawn};
-use tenure_orders::{OPERATION_BYTES, Order, PartitionId, Work};
+use tenure_host::{hooks, sleep, spawn};
+use tenure_orders::{OPERATION_BYTES, Order, Work};
 use tenure_resp::{Protocol, key_slot};
 use tenure_users::Denial;
 
 use super::hearing::await_delivery;
-use crate::client::{BEHIND_A_REFUSAL, Connection, Ticket};
+use crate::client::{BEHIND_A_REFUSAL, Connection, LOOK, Ticket};
 use crate::commands::redirect_of_message;
-use crate::fate::Fate;
 use crate::operation::Awaited;
 use crate::replies;
 use crate::routing::ask_with;
 use crate::state::Front;
-use crate::state::outbox::Committed;
+use crate::state::outbox::{Committed, Unanswered};
 
 const MESSAGES_AT_ONCE: usize = 256;
 /// S55: libraries raise a step's error for the whole transaction, so it must not be one that says that nothing changed.
@@ -99,7 +96,7 @@ pub(super) async fn publish_for_committed(front: Rc<Front>) {
     }
 }
 
-async fn finish(front: Rc<Front>, Committed { connection, ticket, reply, mut messages }: Committed) {
+async fn finish(front: Rc<Front>, Committed { connection, ticket, slot, reply, mut messages }: Committed) {
     messages.retain(|outgoing| {
         let Some(denial) = Denial::in_message(&outgoing.message).filter(|_| !outgoing.is_queued) else {
             return true;
@@ -109,9 +106,9 @@ async fn finish(front: Rc<Front>, Committed { connection, ticket, reply, mut mes
         false
     });
     let bytes = reply.len() + messages.iter().map(|it| it.message.bytes()).sum::<usize>();
-    let _charge = front.clients.flight.requests.take(bytes);
+    let bytes = bytes + messages.len().min(MESSAGES_AT_ONCE) * OPERATION_BYTES;
+    let unanswered = Unanswered::new(slot, bytes, &front.clients.flight.requests);
     await_turn(&connection, ticket).await;
-    let owing = RefCell::default();
     // A closed connection takes no turns. Its client gets no answer, so what would be out of order is left unsent.
     let in_order = messages.iter().take_while(|_| connection.publishing.sent_below.get() <= ticket);
     let sendings = stream::iter(in_order.zip(1..)).map(async |(outgoing, count)| {
@@ -121,7 +118,10 @@ async fn finish(front: Rc<Front>, Committed { connection, ticket, reply, mut mes
         let order = order_for(&front, &connection, &outgoing.message);
         let answer = match outgoing.is_queued {
             true => send_queued(&front, &connection, ticket, order).await,
-            false => send_for_script(&front, order, &owing).await,
+            false => {
+                let script = (!hooks::sabotaged("S141")).then(|| unanswered.clone());
+                ask_with(&front, order, Awaited { script, ..Awaited::default() }).await
+            }
         };
         await_delivery(&front, &outgoing.message.channel).await;
         front.subscriptions.time_slice.pace().await;
@@ -129,14 +129,28 @@ async fn finish(front: Rc<Front>, Committed { connection, ticket, reply, mut mes
     });
     let answers: Vec<_> = sendings.buffered(MESSAGES_AT_ONCE).collect().await;
     let (queued, of_scripts): (Vec<_>, Vec<_>) = answers.into_iter().partition(|&(is_queued, _)| is_queued);
-    let is_unsent = |answer: &Bytes| answer.starts_with(b"-") && Fate::of(answer) < Fate::Unknown;
-    let reply = match of_scripts.iter().find(|(_, answer)| is_unsent(answer)) {
-        Some(_) => front.encode_error(
-            "ERR the script ran and was saved, but one of its messages may not have been published",
-        ),
-        None => front.outbox.fill_in(&reply, queued.iter().map(|(_, answer)| answer)),
-    };
+    front.outbox.release(&unanswered);
+    if of_scripts.iter().any(|(_, answer)| answer.starts_with(b"-")) && !hooks::sabotaged("S141") {
+        return leave_unanswered(&front, &connection, ticket).await;
+    }
+    let reply = front.outbox.fill_in(&reply, queued.iter().map(|(_, answer)| answer));
     replies::answer(&front, &connection, ticket, reply);
+}
+
+/// S141, for a script whose message can be neither found nor sent again. A reply would say that it was posted, and an error
+/// that the script failed. Earlier requests still get their replies.
+async fn leave_unanswered(front: &Front, connection: &Rc<Connection>, ticket: Ticket) {
+    if connection.is_closed() {
+        return;
+    }
+    tracing::warn!(client = %connection.address, "closing a connection: its script's message may not have been posted");
+    front.clients.end(connection);
+    while !connection.is_closed() {
+        if connection.output.borrow().first_ticket() == ticket && connection.finish_sending() {
+            return front.clients.release(connection);
+        }
+        sleep(LOOK).await;
+    }
 }
 
 async fn send_queued(front: &Rc<Front>, connection: &Rc<Connection>, ticket: Ticket, order: Order) -> Bytes {
@@ -149,18 +163,4 @@ async fn send_queued(front: &Rc<Front>, connection: &Rc<Connection>, ticket: Tic
     let place = (!is_slot_barred).then(|| (connection.clone(), ticket));
     let answer = ask_with(front, order, Awaited { place, ..Awaited::default() }).await;
     if answer.starts_with(b"-") { UNPUBLISHED } else { answer }
-}
-
-/// S118. The script waits for no further message of the partitions that it is `owing` one.
-async fn send_for_script(front: &Rc<Front>, order: Order, owing: &RefCell<BTreeSet<PartitionId>>) -> Bytes {
-    let (partition, awaited) =
-        (order.partition, Awaited { may_be_owed: !hooks::sabotaged("S118"), ..Awaited::default() });
-    if owing.borrow().contains(&partition) && !front.outbox.owe(&awaited, &order) {
-        return UNPUBLISHED;
-    }
-    let answer = ask_with(front, order, awaited).await;
-    if answer.is_empty() || Fate::of(&answer) == Fate::Refused {
-        owing.borrow_mut().insert(partition);
-    }
-    answer
 }

@@ -75,6 +75,8 @@ fn settle_without_reply(front: &Front, mut operation: Box<Operation>, answer: An
             prepare_repeat(&mut operation);
             None
         }
+        // S141. This node's own store has given it up, and so posts nothing.
+        Answer::Unknown | Answer::Overtaken if operation.script().is_some() => None,
         Answer::Overtaken
             if std::mem::replace(&mut operation.was_overtaken, true) && !front.config.is_gateway() =>
         {
@@ -165,7 +167,7 @@ fn give(front: &Front, mut answered: Answered<Operation>) {
             }
             match long_value {
                 None if !matches!(order.work, Work::Call(_)) => {
-                    answer_after_messages(front, connection, *ticket, &order.work, reply)
+                    answer_after_messages(front, connection, *ticket, order, reply)
                 }
                 None => client::answer(front, connection, *ticket, reply),
                 Some(value) => client::answer_in_parts(front, connection, *ticket, reply, *value),
@@ -195,7 +197,7 @@ fn answer_after_messages(
     front: &Front,
     connection: &Rc<Connection>,
     ticket: Ticket,
-    work: &Work,
+    Order { work, slot, .. }: &Order,
     mut reply: Bytes,
 ) {
     let outgoing = |is_queued| move |(step, message)| Outgoing { message, step, is_queued };
@@ -209,7 +211,8 @@ fn answer_after_messages(
     if messages.is_empty() {
         return client::answer(front, connection, ticket, reply);
     }
-    front.outbox.add(Committed { connection: connection.clone(), ticket, reply, messages });
+    let slot = (!work.is_keyless()).then_some(*slot);
+    front.outbox.add(Committed { connection: connection.clone(), ticket, slot, reply, messages });
 }
 
 /// See `client::overtaking`.

@@ -48,7 +48,6 @@ pub async fn ask_as(front: &Rc<Front>, order: Order, client: Option<&Rc<Connecti
     ask_with(front, order, Awaited { client: client.cloned(), ..Awaited::default() }).await
 }
 
-/// The reply is empty for a message that is owed.
 pub async fn ask_with(front: &Rc<Front>, order: Order, awaited: Awaited) -> Bytes {
     // S57: a script's message was never a client's request, and an owner would not read one of any length.
     if order.work.request().is_some_and(|it| it.frame().len() > REQUEST_LIMITS.request_bytes as usize) {
@@ -60,11 +59,8 @@ pub async fn ask_with(front: &Rc<Front>, order: Order, awaited: Awaited) -> Byte
         front,
         Operation::new(order, Origin::Task(awaited.clone()), front.lanes.next_serial(), Timing::of_step()),
     );
-    if !awaited.is_owed() {
-        answered.await;
-    }
+    answered.await;
     match awaited.answer.take() {
-        _ if awaited.is_owed() => Bytes::new(),
         Some(Answer::Reply(reply) | Answer::Refused(reply)) => reply,
         _ => unreachable!("returned work is sent again, and an unknown outcome is told as an error"),
     }

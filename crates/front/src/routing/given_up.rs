@@ -24,7 +24,8 @@ pub fn is_given_up(front: &Front, write: &Operation) -> bool {
         // S23 counts it as taken only now.
         front.last_writes.vet(client, write.order.slot);
     }
-    write.serial < front.waking.stale_before.get()
+    // S141: a script's message overwrites nothing. It cannot be refused, so it would come back for ever.
+    write.serial < front.waking.stale_before.get() && write.script().is_none()
         || write.client().is_some_and(|client| client.has_given_up()) && !hooks::sabotaged("S20")
 }
 

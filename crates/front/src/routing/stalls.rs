@@ -15,6 +15,7 @@ use crate::operation::{Operation, Operations, Origin};
 use crate::replies::{answer_from_cover, conclude, not_sent};
 use crate::state::Front;
 use crate::state::lanes::{Lane, SHORTEST_PAUSE, Scouts, Stall, Way};
+use crate::state::outbox::Unanswered;
 use tenure_orders::Answer;
 
 /// Long enough for a takeover, and short enough to leave a retry within the promised 5 s. Replies are in order, so a
@@ -22,7 +23,7 @@ use tenure_orders::Answer;
 const HOLD: Duration = Duration::from_secs(3);
 /// From a write's arrival. Its next attempt may take 2 s, and it must then be answered within the 5 s.
 const REPEATING: Duration = Duration::from_millis(2500);
-/// However long a gateway has paused. A store allows for a damaged receipt for twice as long.
+/// However long a gateway has paused.
 const OLDEST_REPEAT: Duration = Duration::from_secs(60);
 /// While the home is out of reach, the owner's store may hold the request again.
 const HOLD_WITHOUT_HOME: Duration = Duration::from_secs(1);
@@ -76,9 +77,8 @@ fn retry(front: &Rc<Front>, partition: PartitionId) -> Duration {
             _ => {
                 operation.is_in_doubt = false;
                 operation.drop_void_cover();
-                reason_to_give_up(front, &operation, now, is_timed && !operation.is_owed())
+                reason_to_give_up(front, &operation, now, is_timed)
                     .filter(|_| !front.outbox.keeps(&operation))
-                    .or_else(|| (operation.is_owed() && is_too_old(&operation)).then_some(TRY_AGAIN))
                     .map(|refusal| not_sent(&operation, refusal))
             }
         };
@@ -167,7 +167,9 @@ fn stop_waiting_for_a_former_owner(front: &Rc<Front>, partition: PartitionId, st
 
 /// Why a held operation should wait no longer, if it should not.
 fn reason_to_give_up(front: &Front, operation: &Operation, now: Instant, is_timed: bool) -> Option<Bytes> {
-    if gives_up_waiting(front, operation) {
+    if operation.script().is_some_and(Unanswered::is_overdue) {
+        return None;
+    } else if gives_up_waiting(front, operation) {
         // A client that is still there follows a redirect, but several libraries report `TRYAGAIN` for a transaction.
         let follows_redirects = matches!(&operation.origin, Origin::Client(client, _) if client.port == Port::Cluster && !client.has_hung_up());
         let redirect = || {

@@ -32,7 +32,7 @@ const LAST_ANSWERS: Duration = Duration::from_secs(4);
 /// seconds for clients that read no replies.
 pub async fn retire_all(front: &Rc<Front>, deadline: Instant) {
     let deadline = deadline.min(now() + LONGEST_PATIENCE + 2 * QUIET_LOOKS * LOOK);
-    while (front.clients.count() > 0 || front.outbox.owed_bytes.get() > 0) && now() < deadline {
+    while front.clients.count() > 0 && now() < deadline {
         front.clients.all().iter().for_each(|connection| connection.retire_within(LEAVERS_PATIENCE));
         sleep(LOOK).await;
     }

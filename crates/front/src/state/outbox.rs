@@ -1,37 +1,48 @@
 //! Transactions and scripts that have been saved, and are answered once their messages have been published.
 //!
-//! S118: a script's reply cannot be had again, and has no place for a message's error. So where a `PUBLISH` would be
-//! refused, the script is answered and its message is **owed**: it waits in its lane, which keeps it in order.
+//! S141: a script's reply cannot be had again, and has no place for a message's error. So its messages are never refused.
+//! They wait in their lanes, and the reply waits for them. Where a `PUBLISH` would be refused, the script is **overdue**.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tenure_commands::Message;
+use rustc_hash::FxHashMap;
+use tenure_commands::{Access, Message};
 use tenure_host::{Signal, hooks};
-use tenure_orders::{OPERATION_BYTES, Order};
+use tenure_orders::Work;
+use tenure_orders::gauge::{Charge, Gauge};
 
 use crate::client::{Connection, Ticket};
-use crate::operation::{Awaited, Operation, Origin};
+use crate::operation::Operation;
 
-/// They are not counted among the requests in flight, or a long outage would stop those of healthy keys.
-const MOST_OWED_BYTES: usize = 32 << 20;
+/// S142: while overdue scripts hold this much, no slot's scripts are taken on.
+const MOST_OVERDUE_BYTES: usize = 16 << 20;
 
-/// An owed message's share of [`MOST_OWED_BYTES`].
-pub struct Debt {
+/// Saved work, while it waits for its messages.
+pub struct Unanswered {
+    /// `None` if it has no key.
+    slot: Option<u16>,
     bytes: usize,
-    total: Rc<Cell<usize>>,
+    /// Among the requests in flight, until it is overdue. Or else a long outage would stop those of healthy keys.
+    charge: RefCell<Option<Charge>>,
 }
 
-impl Drop for Debt {
-    fn drop(&mut self) {
-        self.total.update(|total| total - self.bytes);
+impl Unanswered {
+    pub fn new(slot: Option<u16>, bytes: usize, in_flight: &Rc<Gauge>) -> Rc<Unanswered> {
+        Rc::new(Unanswered { slot, bytes, charge: Some(in_flight.take(bytes)).into() })
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.charge.borrow().is_none()
     }
 }
 
 pub struct Committed {
     pub connection: Rc<Connection>,
     pub ticket: Ticket,
+    /// `None` if it has no key.
+    pub slot: Option<u16>,
     pub reply: Bytes,
     /// In the order in which they were made.
     pub messages: Vec<Outgoing>,
@@ -50,30 +61,49 @@ pub struct Outbox {
     pub filled: Signal,
     /// Stands in a transaction's reply for that of each `PUBLISH`. It is random and no client sees it, so no value has it.
     pub blank: Bytes,
-    pub owed_bytes: Rc<Cell<usize>>,
+    /// How many scripts are overdue in each slot that has any.
+    overdue: RefCell<FxHashMap<Option<u16>, usize>>,
+    overdue_bytes: Cell<usize>,
 }
 
 impl Outbox {
     pub fn new() -> Outbox {
         let blank = format!("+{:x}\r\n", tenure_host::random()).into();
-        Outbox { committed: RefCell::default(), filled: Signal::default(), blank, owed_bytes: Rc::default() }
+        let (committed, filled, overdue, overdue_bytes) = Default::default();
+        Outbox { committed, filled, blank, overdue, overdue_bytes }
     }
 
-    /// For an operation that is about to be refused: whether it is owed instead.
+    /// For an operation that is about to be refused: whether it waits on instead.
     pub fn keeps(&self, operation: &Operation) -> bool {
-        matches!(&operation.origin, Origin::Task(awaited) if self.owe(awaited, &operation.order))
+        let Some(script) = operation.script() else { return false };
+        if script.charge.take().is_some() {
+            hooks::probe("front: a script was overdue");
+            *self.overdue.borrow_mut().entry(script.slot).or_default() += 1;
+            self.overdue_bytes.update(|all| all + script.bytes);
+        }
+        true
     }
 
-    /// False if it is no script's message, or there is no room for it.
-    pub fn owe(&self, awaited: &Awaited, order: &Order) -> bool {
-        if awaited.may_be_owed && !awaited.is_owed() && self.owed_bytes.get() < MOST_OWED_BYTES {
-            hooks::probe("front: a script's message was owed");
-            let bytes = OPERATION_BYTES + order.work.request().map_or(0, |it| it.frame().len());
-            self.owed_bytes.update(|total| total + bytes);
-            awaited.debt.get_or_init(|| Debt { bytes, total: self.owed_bytes.clone() });
-            awaited.answered.notify();
+    /// Its messages have all had their answers.
+    pub fn release(&self, work: &Unanswered) {
+        if !work.is_overdue() {
+            return;
         }
-        awaited.is_owed()
+        let overdue = &mut self.overdue.borrow_mut();
+        let count = overdue.remove(&work.slot).expect("S142: it was counted");
+        overdue.extend((count > 1).then_some((work.slot, count - 1)));
+        self.overdue_bytes.update(|all| all - work.bytes);
+    }
+
+    /// S142: whether `work` has a script that might be saved only to wait likewise, until its client has timed out.
+    pub fn bars(&self, slot: u16, work: &Work) -> bool {
+        let bytes = self.overdue_bytes.get();
+        bytes > 0
+            && work.has_script()
+            && work.access() != Access::Read
+            && (bytes >= MOST_OVERDUE_BYTES
+                || !work.is_keyless() && self.overdue.borrow().contains_key(&Some(slot)))
+            && !hooks::sabotaged("S142")
     }
 
     pub fn add(&self, committed: Committed) {

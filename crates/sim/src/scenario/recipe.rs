@@ -346,7 +346,7 @@ impl Recipe {
             "S54" => Recipe::Drill(Drill::Repeats),
             "S89" | "S90" => Recipe::Drill(Drill::Expiries),
             "S46" => Recipe::Drill(Drill::NewEvents),
-            "S118" | "S119" => Recipe::Drill(Drill::ScriptMessages),
+            "S119" | "S141" | "S142" => Recipe::Drill(Drill::ScriptMessages),
             "S35.backlog" | "S35.gap" | "S135" | "S93" => Recipe::Drill(Drill::Subscribers),
             "S135.gap" | "S155" => Recipe::Drill(Drill::Unsubscribing),
             "S97" | "S156" => Recipe::Drill(Drill::Followers),

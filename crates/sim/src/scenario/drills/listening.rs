@@ -1,4 +1,4 @@
-//! Drills of S34 to S36, S39, S46, S63, S93, S118, S119 and S135. Clients wait and listen at one node, while a partition goes from owner to owner.
+//! Drills of S34 to S36, S39, S46, S63, S93, S119, S135, S141 and S142. Clients wait and listen at one node, while a partition goes from owner to owner.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -187,7 +187,7 @@ pub async fn listen_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> 
     try_join3(listen, publish, faults).await.map(drop)
 }
 
-/// S118 and S119: each of two partitions has scripts that publish in the other. Their gateway is cut from one node, and
+/// S119, S141 and S142: each of two partitions has scripts that publish in the other. Their gateway is cut from one node, and
 /// later that node leaves while the scripts count their subscribers.
 pub async fn publish_from_scripts(cluster: &Rc<Cluster>) -> Result<(), String> {
     let (stage, world) = (Stage::start(cluster).await, &cluster.world);
@@ -220,9 +220,28 @@ pub async fn publish_from_scripts(cluster: &Rc<Cluster>) -> Result<(), String> {
         }
         Ok(())
     };
+    // A worker with the usual time-out misses one reply at most, however long the outage.
+    let work = async |key, channel| {
+        let habits = Habits { patience: Duration::from_secs(5), ..Habits::default() };
+        let (mut worker, mut last) = (Client::new(cluster.workload.clone(), habits), 0);
+        let script = format!(
+            "EVAL redis.call('publish','{{{channel}}}done',1)return(redis.call('incr',KEYS[1])) 1 {{{key}}}jobs"
+        );
+        while !counts.get() {
+            match say_at(&address, &mut worker, &script).await {
+                Some(Value::Integer(job)) if job > last + 2 => {
+                    return Err(format!("a worker got job {job} after {last}"));
+                }
+                Some(Value::Integer(job)) => last = job,
+                _ => {}
+            }
+            sleep(world.dice.millis(0..=40)).await;
+        }
+        Ok(())
+    };
     let faults = async {
         sleep(world.dice.millis(100..=200)).await;
-        let span = world.dice.millis(1000..=9000);
+        let span = world.dice.millis(1000..=16_000);
         world.network.cut(world, gateway.machine, stage.owner.process.machine, span);
         sleep(span + Duration::from_secs(8)).await;
         counts.set(true);
@@ -231,7 +250,8 @@ pub async fn publish_from_scripts(cluster: &Rc<Cluster>) -> Result<(), String> {
         is_over.set(true);
         Ok(())
     };
-    try_join3(converse("a", "b"), converse("b", "a"), faults).await.map(drop)
+    let workers = try_join(work("a", "b"), work("b", "a"));
+    try_join(try_join3(converse("a", "b"), converse("b", "a"), faults), workers).await.map(drop)
 }
 
 /// S135: a message is still on its way to the front when its subscriber leaves.

@@ -58,7 +58,7 @@ fn no_library_gets_a_refusal_for_which_it_would_repeat_a_write() {
 }
 
 /// A key in the same half of the slots.
-fn another_slot_beside(key: &str) -> String {
+pub fn another_slot_beside(key: &str) -> String {
     let slot = key_slot(key.as_bytes());
     let is_beside = |other: u16| other != slot && other / (SLOT_COUNT / 2) == slot / (SLOT_COUNT / 2);
     (0..).map(|number| format!("key{number}")).find(|it| is_beside(key_slot(it.as_bytes()))).unwrap()

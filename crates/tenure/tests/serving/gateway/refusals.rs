@@ -7,9 +7,10 @@ use tenure_commands::{Call, commands};
 use tenure_fleet::NodeId;
 use tenure_resp::{Request, SLOT_COUNT, Value, key_slot};
 
+use super::outages::another_slot_beside;
 use super::start_gateway;
 use crate::order::Takeover;
-use crate::support::{Cluster, Wire, encode, error_code, eventually};
+use crate::support::{Cluster, Wire, bulk, encode, error_code, eventually};
 
 #[test]
 fn no_command_that_is_refused_changes_anything_or_is_passed() {
@@ -111,28 +112,47 @@ fn a_transactions_message_does_not_pass_one_that_is_refused_while_both_wait() {
     assert_eq!((&steps[0], error_code(&steps[1])), (&Value::Integer(1), Some("ERR")));
 }
 
-/// S118 and S119.
+/// S119, S141 and S142.
 #[test]
 fn a_script_whose_channel_is_out_of_reach_keeps_its_reply_or_changes_nothing() {
     let Takeover { mut cluster, ports, kept, orphan, .. } = Takeover::prepare(Duration::ZERO);
     let gateway = start_gateway(&mut cluster, &[]);
-    cluster
-        .fleet
-        .freeze(NodeId::Memory(usize::from(key_slot(orphan.as_bytes()) / (SLOT_COUNT / 2))))
-        .unwrap();
+    let seat = NodeId::Memory(usize::from(key_slot(orphan.as_bytes()) / (SLOT_COUNT / 2)));
+    cluster.fleet.freeze(seat).unwrap();
     cluster.fleet.kill(NodeId::Compute(0)).unwrap();
-    let pop_by = |way: std::net::SocketAddr| {
+    let idle_script = |way, key: &str| Wire::connect(way).call(&format!("EVAL return(7) 1 {key}"));
+    // Returns the connection on which the first job is awaited. Over 16 MiB of messages stop all slots' scripts.
+    let pop_by = |way: std::net::SocketAddr, messages: usize, bytes: usize| {
         let (mut wire, jobs) = (Wire::connect(way), format!("{kept}{way}"));
-        let pop_and = |rest| format!("EVAL local\tjob=redis.call('lpop',KEYS[1]){rest} 1 {jobs} {orphan}");
+        let pop_and =
+            |rest: &str| format!("EVAL local\tjob=redis.call('lpop',KEYS[1]){rest} 1 {jobs} {orphan}");
         assert_eq!(wire.call(&format!("RPUSH {jobs} first second")), Value::Integer(2));
-        let announcing = pop_and("for\ti=1,2000\tdo\tredis.call('publish',ARGV[1],i)end\treturn(job)");
-        assert_eq!(wire.call(&announcing).as_text(), Some("first"));
         let uncounted = format!("{:?}", wire.call(&pop_and("return(redis.call('publish',ARGV[1],job))")));
         assert!(uncounted.contains("counted in time; nothing was changed"), "{uncounted}");
-        assert_eq!(wire.call(&format!("LPOP {jobs}")).as_text(), Some("second"));
+        let publish = format!("redis.call('publish',ARGV[1],string.rep('m',{bytes}))");
+        let announcing = pop_and(&format!("for\ti=1,{messages}\tdo\t{publish}end\treturn(job)"));
+        wire.stream.write_all(&encode(&[&announcing])).unwrap();
+        eventually("the slot's scripts are refused", || {
+            error_code(&idle_script(way, &jobs)) == Some("TRYAGAIN")
+        });
+        let in_another_slot = idle_script(way, &another_slot_beside(&kept));
+        assert_eq!(error_code(&in_another_slot), (messages * bytes > 16 << 20).then_some("TRYAGAIN"));
+        assert_eq!(error_code(&Wire::connect(way).call(&announcing)), Some("TRYAGAIN"));
+        let read = format!("EVAL_RO return(redis.call('lindex',KEYS[1],0)) 1 {jobs}");
+        let replies = Wire::connect(way).pipeline(&[read, format!("LPOP {jobs}")]).unwrap();
+        assert_eq!(replies, [bulk("second"), bulk("second")]);
+        wire.stream.set_nonblocking(true).unwrap();
+        assert!(wire.stream.peek(&mut [0]).is_err(), "it was answered before its messages were posted");
+        wire.stream.set_nonblocking(false).unwrap();
+        (way, wire)
     };
-    std::thread::scope(|scope| {
-        scope.spawn(|| pop_by(ports[1]));
-        pop_by(gateway.address());
+    let waiting = std::thread::scope(|scope| {
+        let at_node = scope.spawn(|| pop_by(ports[1], 2000, 1));
+        [pop_by(gateway.address(), 400, 100_000), at_node.join().unwrap()]
     });
+    cluster.fleet.thaw(seat).unwrap();
+    for (way, mut wire) in waiting {
+        assert_eq!(wire.receive().unwrap(), bulk("first"));
+        assert_eq!(idle_script(way, &kept), Value::Integer(7));
+    }
 }

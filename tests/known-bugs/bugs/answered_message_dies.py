@@ -1,6 +1,7 @@
-"""A script publishes through a gateway that cannot reach the channel's node. It is answered, and the gateway is killed.
+"""A script publishes through a gateway that cannot reach the channel's node. After 8 s the gateway is killed.
 
-Right: a subscriber at the channel's node gets the message, or is disconnected. --control lets the gateway live.
+Right: the script is not answered, or a subscriber at the channel's node gets the message or is disconnected.
+--control lets the gateway live, and then the script must be answered and its message heard.
 """
 
 import contextlib
@@ -42,19 +43,23 @@ def case(lab, control):
     subscriber, client = Connection(far.any_key, 30), Connection(gateway.listen, 30)
     subscriber.call("SUBSCRIBE", channel)
     proxy.requests.clear()
-    reply = client.call("EVAL", SCRIPT, 1, key, channel)
-    assert reply == 1, reply
+    client.send([("EVAL", SCRIPT, 1, key, channel)])
+    time.sleep(8)
+    assert Connection(near.any_key).call("GET", key) == b"1"
     if not control:
         gateway.signal(signal.SIGKILL)
     time.sleep(0.1)
     proxy.sever()
     time.sleep(5)
+    replies = client.read_some(1)
+    if not replies and not control:
+        return "the script was not answered"
     Connection(far.any_key).call("PUBLISH", channel, "second")
     try:
         heard = subscriber.read()[-1]
     except (EOFError, ConnectionError):
         return "the subscriber was disconnected"
-    return judge(heard == b"first", f"the script was answered, and the subscriber's next message was {heard!r}")
+    return judge((replies, heard) == ([1], b"first"), f"the script got {replies}, and the subscriber {heard!r}")
 
 
 main(case)

@@ -1,7 +1,9 @@
-"""A script pops a job and publishes 40 MB to a channel that is out of reach. That is more than its node will keep.
+"""A script pops a job and publishes 40 MB to a channel that is out of reach for 8 s.
 
-Right: the script's reply has the job. --control publishes 1 MB, which is kept.
+Right: the script's reply has the job. --control publishes 1 MB.
 """
+
+import time
 
 from harness.checks import judge
 from harness.cluster import Cluster
@@ -25,7 +27,10 @@ def case(lab, control):
     client = Connection(near.any_key, 30)
     client.call("RPUSH", jobs, "job")
     proxy.requests.clear()
-    reply = client.call("EVAL", SCRIPT, 1, jobs, channel, 10 if control else 400)
+    client.send([("EVAL", SCRIPT, 1, jobs, channel, 10 if control else 400)])
+    time.sleep(8)
+    proxy.sever()
+    reply = client.read()
     return judge(reply == b"job", f"the script got {reply!r}, and {client.call('LLEN', jobs)} jobs are left")
 
 
