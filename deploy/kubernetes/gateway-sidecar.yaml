@@ -27,7 +27,8 @@ spec:
           ports: [{name: tenure-metrics, containerPort: 7300}]
           resources:
             requests: {cpu: 50m, memory: 32Mi}
-            limits: {memory: 512Mi}
+            # The most that its one thread takes (docs/production.md).
+            limits: {memory: 768Mi}
           startupProbe: {httpGet: {path: /ready, port: 7300}, periodSeconds: 1, failureThreshold: 300}
           livenessProbe: {httpGet: {path: /health, port: 7300}, periodSeconds: 10}
           volumeMounts: [{name: tenure-login, mountPath: /etc/tenure, readOnly: true}]

@@ -2,6 +2,7 @@
 //!
 //! Whatever would add to them waits while there are too many. Each wait is for bytes that leave without its help:
 //! - Clients' requests wait for those of other clients, which end on some node's store.
+//! - Commands that gather replies wait for others that do, and hold none meanwhile (`commands::gathering`).
 //! - The backend makes replies only while clients read theirs.
 //! - Answers from other nodes wait for clients to read, and not for long. Long ones wait at their owner.
 //!
@@ -19,6 +20,8 @@ use crate::backend::Backend;
 
 /// For each size.
 const REQUEST_BYTES: [usize; 3] = [32 << 20, 16 << 20, 48 << 20];
+pub const MOST_GATHERED_BYTES: usize = 64 << 20;
+const GATHERED_BYTES: [usize; 3] = [8 << 20, 16 << 20, MOST_GATHERED_BYTES];
 const ANSWER_BYTES: [usize; 3] = [32 << 20; 3];
 /// While clients are reading this much, long answers wait, and then short ones too.
 const DRAINING_BYTES: [usize; 2] = [48 << 20, 96 << 20];
@@ -31,6 +34,10 @@ pub struct Flight {
     pub requests: Rc<Gauge>,
     /// Those that are being received.
     pub answers: Rc<Gauge>,
+    /// Those that commands keep until they have the rest.
+    pub gathered: Rc<Gauge>,
+    /// For each size: a command that had such room has met an outage.
+    pub gathering_refused: [Signal; 3],
     /// Replies that are ready to be written to clients that keep reading.
     draining_bytes: Cell<usize>,
     pub drained: Signal,
@@ -41,9 +48,18 @@ pub struct Flight {
 
 impl Flight {
     pub fn new(backend: Rc<dyn Backend>) -> Flight {
-        let (draining_bytes, drained, expected_bytes) = Default::default();
-        let (requests, answers) = (Gauge::new(REQUEST_BYTES), Gauge::new(ANSWER_BYTES));
-        Flight { requests, answers, draining_bytes, drained, expected_bytes, backend }
+        let (draining_bytes, drained, expected_bytes, gathering_refused) = Default::default();
+        let [requests, answers, gathered] = [REQUEST_BYTES, ANSWER_BYTES, GATHERED_BYTES].map(Gauge::new);
+        Flight {
+            requests,
+            answers,
+            gathered,
+            gathering_refused,
+            draining_bytes,
+            drained,
+            expected_bytes,
+            backend,
+        }
     }
 
     /// All that is not in a client connection's buffers.

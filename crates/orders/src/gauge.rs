@@ -11,7 +11,7 @@ use tenure_host::{Signal, hooks};
 pub const TINY_BYTES: usize = 8 << 10;
 const MIDDLING_BYTES: usize = 256 << 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Size {
     Tiny,
     Middling,
@@ -107,9 +107,20 @@ impl Gauge {
 
     /// First come, first served.
     pub async fn reserve(self: &Rc<Self>, bytes: usize) -> Charge {
+        self.exchange(None, bytes).await
+    }
+
+    /// As [`Self::reserve`], for one that gives up the room that it has outgrown. It came before all that wait for that size.
+    pub async fn exchange(self: &Rc<Self>, outgrown: Option<Charge>, bytes: usize) -> Charge {
         let waiter = Rc::new(Waiter { bytes, charge: Cell::new(None), granted: Signal::default() });
         let granted = waiter.granted.notified();
-        self.shares[Size::of(bytes) as usize].waiting.borrow_mut().push_back(Rc::downgrade(&waiter));
+        let waiting = &self.shares[Size::of(bytes) as usize].waiting;
+        if outgrown.as_ref().is_some_and(|it| it.size == Size::of(bytes)) {
+            waiting.borrow_mut().push_front(Rc::downgrade(&waiter));
+        } else {
+            waiting.borrow_mut().push_back(Rc::downgrade(&waiter));
+        }
+        drop(outgrown);
         self.grant(Size::of(bytes));
         granted.await;
         waiter.charge.take().expect("it has been granted")
@@ -147,6 +158,19 @@ pub struct Charge {
 impl Charge {
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn size(&self) -> Size {
+        self.size
+    }
+
+    /// As [`Self::grow_to`], if that keeps within the limit. Those that wait came later.
+    pub fn try_grow_to(&mut self, bytes: usize) -> bool {
+        let fits = bytes <= self.bytes || self.gauge.shares[self.size as usize].fits(bytes - self.bytes);
+        if fits {
+            self.grow_to(bytes);
+        }
+        fits
     }
 
     /// Of a reservation. Its holder never waits for more, so holders cannot wait for each other.
@@ -192,6 +216,20 @@ mod tests {
         drop(taken);
         let reserved = waiter.now_or_never().unwrap();
         assert_eq!((reserved.bytes(), gauge.taken_bytes(), gauge.is_crowded()), (2 * MIB, 0, false));
+    }
+
+    #[test]
+    fn a_holder_that_outgrows_its_room_stays_ahead_of_those_that_wait() {
+        let gauge = Gauge::new([MIB, MIB, 4 * MIB]);
+        let [mut growing, other] = [MIB; 2].map(|bytes| gauge.try_reserve(bytes).unwrap());
+        let mut later = pin!(gauge.reserve(3 * MIB));
+        assert!(later.as_mut().now_or_never().is_none());
+        assert!(growing.try_grow_to(3 * MIB) && !growing.try_grow_to(4 * MIB));
+        let mut again = pin!(gauge.exchange(Some(growing), 4 * MIB));
+        assert!(again.as_mut().now_or_never().is_none() && later.as_mut().now_or_never().is_none());
+        drop(other);
+        assert!(later.as_mut().now_or_never().is_none());
+        assert!(again.now_or_never().is_some() && later.now_or_never().is_some());
     }
 
     #[test]

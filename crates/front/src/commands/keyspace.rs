@@ -13,6 +13,7 @@ use tenure_orders::PartitionId;
 use tenure_resp::key_slot;
 
 use super::common::{OK, Replied, SYNTAX_ERROR, encode, is};
+use super::gathering::{Room, gather};
 use super::keyed::in_order;
 use super::pages::{Position, Query, View, first_slot, read_page};
 use super::{databases, pages, spanning};
@@ -90,20 +91,25 @@ async fn flush_all(front: &Rc<Front>, connection: &Rc<Connection>, only: Option<
     let is_given_up =
         || connection.has_given_up() || connection.has_hung_up() && began.elapsed() >= HALF_CLOSE;
     let may_go_on = || if is_given_up() || !failures.borrow().is_empty() { Err(GIVEN_UP) } else { Ok(()) };
+    let flush_page = async |partition, hash, room: &Room<'_>| {
+        may_go_on()?;
+        let mut page = read_page(front, Position { partition, hash }, KEYS_PER_DELETE, None).await?;
+        page.keys.retain(is_flushed);
+        if !page.keys.is_empty() {
+            // And as much again for the request.
+            room.add(2 * page.bytes())?;
+            page.keys.iter().for_each(|key| front.last_writes.vet(connection, key_slot(key)));
+            may_go_on()?;
+            page.keys.push(Database::flush_key(key_slot(&page.keys[0])));
+            page.keys.insert(0, Bytes::from_static(b"DEL"));
+            spanning::run_part(front, connection, first_slot(front, partition), &page.keys).await?;
+        }
+        Ok(page.next_hash)
+    };
     let flush_one = async |partition| {
         let mut next_hash = Some(0);
         while let Some(hash) = next_hash {
-            may_go_on()?;
-            let mut page = read_page(front, Position { partition, hash }, KEYS_PER_DELETE, None).await?;
-            page.keys.retain(is_flushed);
-            if !page.keys.is_empty() {
-                page.keys.iter().for_each(|key| front.last_writes.vet(connection, key_slot(key)));
-                may_go_on()?;
-                page.keys.push(Database::flush_key(key_slot(&page.keys[0])));
-                page.keys.insert(0, Bytes::from_static(b"DEL"));
-                spanning::run_part(front, connection, first_slot(front, partition), &page.keys).await?;
-            }
-            next_hash = page.next_hash;
+            next_hash = gather(front, async |room| flush_page(partition, hash, room).await).await?;
         }
         Ok::<(), Bytes>(())
     };

@@ -10,6 +10,7 @@ use tenure_host::{now, random_below};
 use tenure_orders::PartitionId;
 
 use super::common::{Replied, encode};
+use super::gathering::{Room, gather};
 use super::keyspace::another_lists;
 use super::keyspace::tagged::partitions_matching;
 use super::pages::{Position, View, partitions_of, read_page};
@@ -25,6 +26,11 @@ const CANDIDATES: u32 = 16;
 
 /// `KEYS`: a whole `SCAN`, so a node lists all keys or none.
 pub async fn keys(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
+    gather(front, async |room| keys_in(room, front, connection, call).await).await
+}
+
+async fn keys_in(room: &Room<'_>, front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
+    room.expect(MOST_BYTES);
     let text = call.request().argument(1);
     let pattern = Pattern::new(text).map_err(|error| front.encode_error(error))?;
     if another_lists(front, connection, text).await? {
@@ -53,6 +59,7 @@ pub async fn keys(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
                 "ERR KEYS is over its limit of {mib} MiB or {seconds} s; use SCAN"
             )));
         }
+        room.add(bytes - room.seen_bytes())?;
     }
     if !keys.is_empty() {
         front.sweepers.note_page(connection);
@@ -70,31 +77,30 @@ pub async fn random_key(front: &Rc<Front>, connection: &Connection, _: &Call) ->
     let partitions = partitions_of(front, view.database, first)
         .chain(partitions_of(front, view.database, 0).take_while(|&it| it < first));
     let mut tries = stream::iter(partitions)
-        .map(|partition| some_keys(front, view, partition))
+        .map(|partition| any_key(front, view, partition))
         .buffered(PARTITIONS_AT_ONCE);
-    while let Some(keys) = tries.try_next().await? {
-        if !keys.is_empty() {
+    while let Some(key) = tries.try_next().await? {
+        if let Some(key) = key {
             front.sweepers.note_page(connection);
-            return Ok(encode(front, connection, |reply| {
-                reply.bulk(&keys[random_below(keys.len() as u64) as usize])
-            }));
+            return Ok(encode(front, connection, |reply| reply.bulk(&key)));
         }
     }
     Ok(encode(front, connection, |reply| reply.null()))
 }
 
 /// None only if the partition has none.
-async fn some_keys(front: &Rc<Front>, view: &View, partition: PartitionId) -> Result<Vec<Bytes>, Bytes> {
+async fn any_key(front: &Rc<Front>, view: &View, partition: PartitionId) -> Result<Option<Bytes>, Bytes> {
     for start in [random_below(1 << u32::BITS) as u32, 0] {
         let (mut next_hash, mut count) = (Some(start), CANDIDATES);
         while let Some(hash) = next_hash {
             let page = read_page(front, Position { partition, hash }, count, None).await?;
             let keys = view.names_of(front, &page.keys).await;
             if !keys.is_empty() {
-                return Ok(keys);
+                // A copy, or it would keep its whole page.
+                return Ok(Some(Bytes::copy_from_slice(&keys[random_below(keys.len() as u64) as usize])));
             }
             (next_hash, count) = (page.next_hash, PAGE_KEYS);
         }
     }
-    Ok(Vec::new())
+    Ok(None)
 }

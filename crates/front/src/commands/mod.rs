@@ -11,6 +11,7 @@ mod common;
 mod databases;
 mod dispatch;
 mod functions;
+mod gathering;
 mod keyed;
 mod keyspace;
 mod latency;

@@ -11,6 +11,7 @@ use tenure_resp::{Request, SLOT_COUNT, Value, parse_integer};
 use tenure_users::Rights;
 
 use super::common::{NOT_AN_INTEGER, SYNTAX_ERROR, encode};
+use super::gathering::{ITEM_BYTES, Room, gather};
 use super::keyed;
 use crate::client::Connection;
 use crate::replies;
@@ -32,6 +33,13 @@ pub struct Position {
 pub struct Page {
     pub keys: Vec<Bytes>,
     pub next_hash: Option<u32>,
+}
+
+impl Page {
+    /// What keeping any of its keys takes.
+    pub fn bytes(&self) -> usize {
+        self.keys.iter().map(|key| ITEM_BYTES + key.len()).sum()
+    }
 }
 
 pub fn partitions_from(front: &Front, first: PartitionId) -> impl Iterator<Item = PartitionId> + use<> {
@@ -133,6 +141,17 @@ impl<'a> Query<'a> {
         &self,
         front: &Rc<Front>,
         view: &View,
+        partitions: impl Iterator<Item = PartitionId> + Clone,
+        from: Position,
+    ) -> Result<(Vec<Bytes>, Option<Position>), Bytes> {
+        gather(front, async |room| self.walk_in(room, front, view, partitions.clone(), from).await).await
+    }
+
+    async fn walk_in(
+        &self,
+        room: &Room<'_>,
+        front: &Rc<Front>,
+        view: &View,
         partitions: impl Iterator<Item = PartitionId>,
         from: Position,
     ) -> Result<(Vec<Bytes>, Option<Position>), Bytes> {
@@ -145,6 +164,7 @@ impl<'a> Query<'a> {
                 break;
             }
             let page = read_page(front, start, self.count - keys.len() as u32, self.kind).await?;
+            room.add(page.bytes())?;
             bytes += page.keys.iter().map(Bytes::len).sum::<usize>();
             keys.extend(view.names_of(front, &page.keys).await);
             if let Some(hash) = page.next_hash {

@@ -9,19 +9,17 @@ use tenure_commands::{Access, Call};
 use tenure_resp::{Request, Value, key_slot};
 
 use super::common::{Replied, encode};
+use super::gathering::{ITEM_BYTES, Room, gather};
 use super::keyed::in_order;
 use super::keyspace::stopped_part_way;
 use crate::client::{Connection, Port};
 use crate::fate::gravest;
 use crate::routing::{MALFORMED_REPLY, STALE, ask_for};
 use crate::state::Front;
-use tenure_orders::{Transaction, Work};
+use tenure_orders::{OPERATION_BYTES, Transaction, Work};
 
 const PARTS_AT_ONCE: usize = 128;
-const MOST_REPLY_BYTES: usize = 64 << 20;
-const TOO_LARGE: Bytes = Bytes::from_static(
-    b"-ERR a command over several slots is limited to 65536 keys, and a reply of 64 MiB\r\n",
-);
+const TOO_MANY: Bytes = Bytes::from_static(b"-ERR a command over several slots is limited to 65536 keys\r\n");
 
 #[inline]
 pub fn applies(connection: &Connection, call: &Call) -> bool {
@@ -33,49 +31,80 @@ pub fn applies(connection: &Connection, call: &Call) -> bool {
 
 pub async fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) -> Replied {
     if call.key_count() > Transaction::MOST_KEYS {
-        return Err(TOO_LARGE);
+        return Err(TOO_MANY);
     }
     let mut keys = Vec::from_iter((0..call.key_count()).map(|key| (key_slot(call.key(key)), key)));
     keys.sort_unstable();
     let covers = |slot| keys.binary_search_by_key(&slot, |&(slot, _)| slot).is_ok();
-    in_order(front, connection, call.access() != Access::Read, covers, gather(front, connection, call, &keys))
-        .await
+    let reply = async {
+        match call.command().name {
+            "mget" => gather(front, async |room| get(front, connection, call, &keys, room).await).await,
+            _ => count(front, connection, call, &keys).await,
+        }
+    };
+    in_order(front, connection, call.access() != Access::Read, covers, reply).await
 }
 
-/// `keys` has each one's slot and number, sorted. Returns only when every part that it began has its answer.
-async fn gather(
+/// Each key's slot and number, sorted.
+type Keys = [(u16, usize)];
+
+async fn get(
     front: &Rc<Front>,
     connection: &Rc<Connection>,
     call: &Call,
-    keys: &[(u16, usize)],
+    keys: &Keys,
+    room: &Room<'_>,
 ) -> Replied {
-    let (is_write, is_get) = (call.access() != Access::Read, call.command().name == "mget");
-    let values = RefCell::new(vec![None; if is_get { keys.len() } else { 0 }]);
-    let (count, bytes, failures, charges) =
-        (Cell::new(0), Cell::new(0), RefCell::new(Vec::new()), RefCell::new(Vec::new()));
-    let run = async |part: &[(u16, usize)]| {
-        let slot = part[0].0;
+    let item_bytes = keys.len() * ITEM_BYTES;
+    room.add(item_bytes)?;
+    let (values, seen_keys) = (RefCell::new(vec![None; keys.len()]), Cell::new(0));
+    let run = async |part: &Keys| {
+        if room.check().is_err() {
+            return Ok(());
+        }
+        let reply = run_keys(front, connection, call, part).await?;
+        let found = reply.as_array().filter(|it| it.len() == part.len()).ok_or(MALFORMED_REPLY)?;
+        seen_keys.update(|seen| seen + part.len());
+        if room.add(found.iter().filter_map(Value::as_bytes).map(Bytes::len).sum()).is_ok() {
+            for (&(_, key), value) in part.iter().zip(found) {
+                values.borrow_mut()[key] = value.as_bytes().cloned();
+            }
+        }
+        Ok(())
+    };
+    for_each_part(keys, run).await?;
+    room.expect(item_bytes + (room.seen_bytes() - item_bytes) * keys.len() / seen_keys.get());
+    room.check()?;
+    Ok(encode(front, connection, |reply| {
+        reply.array(keys.len());
+        values.take().into_iter().for_each(|value| reply.bulk_or_null(value.as_deref()));
+    }))
+}
+
+async fn count(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call, keys: &Keys) -> Replied {
+    let (is_write, count) = (call.access() != Access::Read, Cell::new(0));
+    let run = async |part: &Keys| {
         if is_write {
-            front.last_writes.vet(connection, slot);
+            front.last_writes.vet(connection, part[0].0);
             if connection.has_given_up() {
                 return Err(STALE);
             }
         }
-        let words =
-            [call.request().argument(0)].into_iter().chain(part.iter().map(|&(_, key)| call.key(key)));
-        let reply = run_part(front, connection, slot, &Vec::from_iter(words)).await?;
-        if !is_get {
-            count.set(count.get() + reply.as_integer().ok_or(MALFORMED_REPLY)?);
-            return Ok(());
-        }
-        let before = bytes.get();
-        for (&(_, key), value) in part.iter().zip(reply.as_array().ok_or(MALFORMED_REPLY)?) {
-            bytes.update(|bytes| bytes + value.as_bytes().map_or(0, Bytes::len));
-            values.borrow_mut()[key] = value.as_bytes().cloned();
-        }
-        charges.borrow_mut().push(front.clients.flight.requests.take(bytes.get() - before));
-        if bytes.get() > MOST_REPLY_BYTES { Err(TOO_LARGE) } else { Ok(()) }
+        let more = run_keys(front, connection, call, part).await?.as_integer().ok_or(MALFORMED_REPLY)?;
+        count.update(|count| count + more);
+        Ok(())
     };
+    match for_each_part(keys, run).await {
+        Err(error) if is_write && count.get() > 0 => {
+            Err(front.encode_error(stopped_part_way("deletion", &error)))
+        }
+        outcome => outcome.map(|()| encode(front, connection, |reply| reply.integer(count.get()))),
+    }
+}
+
+/// Begins no part after one has failed, and returns only when every part that it began has its answer.
+async fn for_each_part(keys: &Keys, run: impl AsyncFn(&Keys) -> Result<(), Bytes>) -> Result<(), Bytes> {
+    let failures = RefCell::new(Vec::new());
     let attempt = async |part| {
         if failures.borrow().is_empty()
             && let Err(error) = run(part).await
@@ -86,17 +115,17 @@ async fn gather(
     stream::iter(keys.chunk_by(|one, next| one.0 == next.0))
         .for_each_concurrent(PARTS_AT_ONCE, attempt)
         .await;
-    match gravest(failures.take()) {
-        Some(error) if is_write && count.get() > 0 => {
-            Err(front.encode_error(stopped_part_way("deletion", &error)))
-        }
-        Some(error) => Err(error),
-        None if !is_get => Ok(encode(front, connection, |reply| reply.integer(count.get()))),
-        None => Ok(encode(front, connection, |reply| {
-            reply.array(keys.len());
-            values.take().iter().for_each(|value| reply.bulk_or_null(value.as_deref()));
-        })),
-    }
+    gravest(failures.take()).map_or(Ok(()), Err)
+}
+
+async fn run_keys(
+    front: &Rc<Front>,
+    connection: &Rc<Connection>,
+    call: &Call,
+    part: &Keys,
+) -> Result<Value, Bytes> {
+    let words = [call.request().argument(0)].into_iter().chain(part.iter().map(|&(_, key)| call.key(key)));
+    run_part(front, connection, part[0].0, &Vec::from_iter(words)).await
 }
 
 /// `words` are a command that takes any keys, and some of one partition.
@@ -107,5 +136,7 @@ pub async fn run_part(
     words: &[impl AsRef<[u8]>],
 ) -> Result<Value, Bytes> {
     let part = Call::new(Request::from_arguments(words)).expect("it takes any keys");
+    // While many parts are under way, further requests stay in their sockets.
+    let _charge = front.clients.flight.requests.take(OPERATION_BYTES);
     ask_for(front, connection, slot, Work::Call(part)).await
 }

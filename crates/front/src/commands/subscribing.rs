@@ -2,7 +2,7 @@
 
 mod changing;
 
-use std::cell::RefMut;
+use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Bound::{Excluded, Included, Unbounded};
@@ -15,10 +15,11 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_commands::{Call, Pattern, Rejection};
 use tenure_orders::Work;
 use tenure_orders::news::{Kind, Listening, MOST_PATTERNS, MOST_TOPIC_BYTES, Topic};
-use tenure_resp::key_slot;
+use tenure_resp::{Value, key_slot};
 
 pub use self::changing::{end_all_before, subscribe, unsubscribe};
 use super::common::{Replied, encode, subcommand, unknown_subcommand};
+use super::gathering::{ITEM_BYTES, Room, gather};
 use crate::client::{Connection, Port};
 use crate::news::{self, Confirmations};
 use crate::routing::{MALFORMED_REPLY, ask};
@@ -161,6 +162,10 @@ async fn forget_when_closed(front: Rc<Front>, connection: Rc<Connection>) {
 
 /// `PUBSUB`.
 pub async fn report(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
+    gather(front, async |room| report_in(room, front, connection, call).await).await
+}
+
+async fn report_in(room: &Room<'_>, front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
     let (name, arguments) = subcommand(call.request());
     let (kind, name) =
         name.strip_prefix(b"shard").map_or((Kind::Channel, &name[..]), |name| (Kind::Shard, name));
@@ -170,7 +175,7 @@ pub async fn report(front: &Rc<Front>, connection: &Connection, call: &Call) -> 
             let pattern = arguments.first().map(|text| Pattern::new(text));
             let pattern = pattern.transpose().map_err(|error| front.encode_error(error))?;
             let mut names = Vec::new();
-            for name in census(front, connection, kind, slots).await?.into_keys() {
+            for name in census(room, front, connection, kind, slots).await?.into_keys() {
                 front.subscriptions.time_slice.pace().await;
                 names.extend(pattern.as_ref().is_none_or(|pattern| pattern.matches(&name)).then_some(name));
             }
@@ -181,7 +186,7 @@ pub async fn report(front: &Rc<Front>, connection: &Connection, call: &Call) -> 
         }
         (b"numsub", names) => {
             let counts =
-                census(front, connection, kind, names.iter().map(|&name| (key_slot(name), Some(name))))
+                census(room, front, connection, kind, names.iter().map(|&name| (key_slot(name), Some(name))))
                     .await?;
             Ok(encode(front, connection, |reply| {
                 reply.array(2 * names.len());
@@ -192,7 +197,7 @@ pub async fn report(front: &Rc<Front>, connection: &Connection, call: &Call) -> 
             }))
         }
         (b"numpat", []) if kind == Kind::Channel => {
-            let counts = census(front, connection, Kind::Pattern, slots).await?;
+            let counts = census(room, front, connection, Kind::Pattern, slots).await?;
             Ok(encode(front, connection, |reply| reply.count(counts.len())))
         }
         (b"numpat", _) if kind == Kind::Channel => {
@@ -204,6 +209,7 @@ pub async fn report(front: &Rc<Front>, connection: &Connection, call: &Call) -> 
 
 /// Asks each slot's owner for one topic, or for all. A cluster client adds up the nodes' own clients, so it gets only those.
 async fn census<'a>(
+    room: &Room<'_>,
     front: &Rc<Front>,
     connection: &Connection,
     kind: Kind,
@@ -219,20 +225,24 @@ async fn census<'a>(
         all.time_slice.visit(&all.by_topic, .., count).await;
         return Ok(counts);
     }
-    let put = |(slot, name): (u16, Option<&[u8]>)| {
-        ask(
-            front,
-            slot,
-            Work::Listening(Box::new(Listening::Count { kind, name: name.map(Bytes::copy_from_slice) })),
-        )
-    };
-    let mut answers = stream::iter(questions).map(put).buffered(QUESTIONS_AT_ONCE);
-    while let Some(answer) = answers.try_next().await? {
-        for pair in answer.as_array().ok_or(MALFORMED_REPLY)?.chunks_exact(2) {
+    let counts = RefCell::new(counts);
+    let put = async |(slot, name): (u16, Option<&[u8]>)| {
+        let question = Listening::Count { kind, name: name.map(Bytes::copy_from_slice) };
+        let answer = ask(front, slot, Work::Listening(Box::new(question))).await?;
+        let pairs = answer.as_array().ok_or(MALFORMED_REPLY)?;
+        let bytes_of = |name: &Bytes| ITEM_BYTES + name.len();
+        room.add(pairs.iter().filter_map(Value::as_bytes).map(bytes_of).sum())?;
+        let mut repeated_bytes = 0;
+        for pair in pairs.chunks_exact(2) {
             let (name, count) = pair[0].as_bytes().zip(pair[1].as_integer()).ok_or(MALFORMED_REPLY)?;
-            counts.insert(name.clone(), count as usize);
+            // A copy, or it would keep its whole answer.
+            if counts.borrow_mut().insert(Bytes::copy_from_slice(name), count as usize).is_some() {
+                repeated_bytes += bytes_of(name);
+            }
             all.time_slice.pace().await;
         }
-    }
-    Ok(counts)
+        room.give_back(repeated_bytes)
+    };
+    stream::iter(questions).map(Ok).try_for_each_concurrent(QUESTIONS_AT_ONCE, put).await?;
+    Ok(counts.take())
 }

@@ -24,6 +24,14 @@ fn addresses_in(manifest: &str, pod: IpAddr) -> (String, Vec<Port>) {
 }
 
 #[test]
+fn a_sidecar_may_take_the_memory_that_the_manual_gives_a_thread() {
+    let manual = include_str!("../../../../docs/production.md");
+    let mib = manual.split_once(" MiB a thread").unwrap().0.rsplit_once('[').unwrap().1;
+    let sidecar = include_str!("../../../../deploy/kubernetes/gateway-sidecar.yaml");
+    assert!(sidecar.contains(&format!("limits: {{memory: {mib}Mi}}")), "{mib}");
+}
+
+#[test]
 fn the_pods_addresses_work_with_either_version_of_ip() {
     for pod in [IpAddr::from(Ipv4Addr::LOCALHOST), Ipv6Addr::LOCALHOST.into()] {
         let directory = TempDir::new().unwrap();

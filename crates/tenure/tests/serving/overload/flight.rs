@@ -218,3 +218,60 @@ fn clients_that_stop_halfway_keep_no_large_request_waiting() {
     drop(idlers);
     assert_stayed_small(&mut cluster);
 }
+
+/// S161. All of these together are several times what a node may hold.
+fn gather_at_once(clients: usize, fill: &[String], command: &str, is_whole: impl Fn(&Value) -> bool + Sync) {
+    let mut cluster = start();
+    let port = cluster.add_with_port("--any-key-listen").1;
+    cluster.await_plan();
+    for some in fill.chunks(100) {
+        eventually("they are set", || {
+            Wire::connect(port)
+                .pipeline(some)
+                .is_ok_and(|replies| replies.iter().all(|it| is_served(it, &ok())))
+        });
+    }
+    let mut wires = Vec::from_iter((0..clients).map(|_| Wire::connect(port)));
+    wires.iter_mut().for_each(|wire| wire.stream.write_all(&encode(&[command])).unwrap());
+    let served = thread::scope(|scope| {
+        let receive = |mut wire: Wire| {
+            let is_whole = &is_whole;
+            scope.spawn(move || {
+                // An owner's pages wait for room too, and not for long.
+                let reply = wire.receive().unwrap();
+                assert!(
+                    is_whole(&reply) || error_code(&reply) == Some("TRYAGAIN"),
+                    "{:?}",
+                    error_code(&reply)
+                );
+                is_whole(&reply)
+            })
+        };
+        let threads = Vec::from_iter(wires.into_iter().map(receive));
+        eventually("a small one is served", || {
+            is_served(&Wire::connect(port).call("MGET a b"), &Value::Array(vec![Value::Null; 2]))
+        });
+        threads.into_iter().map(|thread| usize::from(thread.join().unwrap())).sum::<usize>()
+    });
+    assert!(served > 0, "none was served");
+    assert_stayed_small(&mut cluster);
+}
+
+#[test]
+fn reads_over_several_slots_wait_for_room_for_their_values() {
+    for (clients, count, bytes) in [(60, 500, 30_000), (60, 8, 2_000_000)] {
+        let values = Vec::from_iter((0..count).map(|key| format!("{key}{}", "x".repeat(bytes))));
+        let fill = Vec::from_iter(values.iter().enumerate().map(|(key, value)| format!("SET {key} {value}")));
+        let command = format!("MGET{}", String::from_iter((0..count).map(|key| format!(" {key}"))));
+        let expected = Value::Array(values.into_iter().map(bulk).collect());
+        gather_at_once(clients, &fill, &command, |reply| *reply == expected);
+    }
+}
+
+#[test]
+fn listings_wait_for_room_for_their_keys() {
+    let fill = Vec::from_iter((0..1800).map(|key| format!("SET {key}{} x", "k".repeat(4000))));
+    gather_at_once(120, &fill, "KEYS *", |reply| {
+        reply.as_array().is_some_and(|keys| keys.len() == fill.len())
+    });
+}
