@@ -13,6 +13,7 @@ use tenure_conformance::{Connection, Server};
 use tenure_fleet::{Client, Config, Fleet, NodeId, Port};
 use tenure_resp::Value;
 
+#[cfg(feature = "valkey")]
 use crate::follow::Follower;
 use crate::{Cluster, TENURE, assert_ends};
 
@@ -137,6 +138,7 @@ fn a_write_that_export_had_begun_lands_on_no_later_one() {
 }
 
 /// Makes the node answer as a release that does not know `TENURE.BEFORE`.
+#[cfg(feature = "valkey")]
 fn carry_without_deadlines(mut near: TcpStream, node: SocketAddr) -> io::Result<()> {
     let (mut far, mut chunk) = (TcpStream::connect(node)?, vec![0; 1 << 16]);
     let (mut replies, mut back) = (far.try_clone()?, near.try_clone()?);
@@ -151,6 +153,7 @@ fn carry_without_deadlines(mut near: TcpStream, node: SocketAddr) -> io::Result<
 }
 
 /// S86.
+#[cfg(feature = "valkey")]
 #[test]
 fn an_export_changes_no_library_or_setting_of_a_cluster_that_could_not_refuse_a_late_change() {
     let library = "#!lua name=words\nredis.register_function('word', function() return 1 end)";
