@@ -12,4 +12,4 @@
 - **Cause:** After 3 s its message was refused, and the only place for that error was the script's reply.
 - **First fix, since deleted:** The script was answered, and its message was owed. Beyond 32 MiB of those the error still replaced the reply, and an owed message could be lost ([B455](B455-owed-message-dies-with-its-gateway.md)).
 - **Fix:** S141 and S142. The reply waits for the messages, and the slot's next scripts are refused meanwhile. [The decision](../a-script-waits-for-its-messages.md) has the options.
-- **Tests:** `a_script_whose_channel_is_out_of_reach_keeps_its_reply_or_changes_nothing`, the drill `script-messages`, and `script_outlasts_outage`.
+- **Tests:** `a_script_whose_channel_is_out_of_reach_keeps_its_reply_or_changes_nothing`, which also sends 40 MB, and the drill `script-messages`.

@@ -36,7 +36,7 @@ use crate::upkeep::TICK;
 use crate::view::Dependency;
 use crate::{Operation, Refusal, Standing, Store};
 
-/// How long a receipt that nobody acknowledges is kept, if there is room. Senders repeat a write for half as long at most.
+/// How long a receipt that nobody acknowledges is kept, if there is room. Senders repeat a client's write for half as long at most.
 pub const RECEIPT_LIFE: Duration = Duration::from_secs(120);
 /// Of all a worker's receipts, as they are stored.
 const WORKER_BYTES: usize = 32 << 20;
