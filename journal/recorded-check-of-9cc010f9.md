@@ -15,13 +15,13 @@ Five runs, 295 s of load in all, on one machine: 3 memory nodes (two copies, on 
 **Not exercised or judged:** wrong clocks (P72-P76), relays (P40, P59, P60), full pools, flushes, one copy, memory nodes joining or leaving, P39, P52, P53, P186, P193, P198, P200, P201, P206.
 **A clients' record cannot show:** no copying (P3, P66-P69), scale (P6-P9), design (P10-P13), disks' internals (P19-P31), resource bounds, tools, status, security and deployment (P122-P182, but for P137).
 
-## Leads that nobody has followed
+## Three leads, followed later
 
-Each was seen in one run.
+Each was seen in one run, whose record was not kept. So these are causes that give the same signs.
 
-- Scripts that use `PUBLISH`'s result were refused 165 times in 32 s, some with no fault active.
-- An `SPUBLISH` returned 0 during a compute node's pause, and a confirmed subscriber missed it.
-- A script counted 5 subscribers, and its message missed one that stayed 6 s longer. Its node had paused for only 0.4 s, which may go beyond B455.
+- Scripts that use `PUBLISH`'s result were refused 165 times in 32 s, some with no fault active. A pause had [wedged a node's lane](bugs/B530-paused-node-wedges-lane.md) for good, and counts go down that lane.
+- A script counted 5 subscribers, and its message missed one that stayed 6 s longer, after a pause of 0.4 s. That is the same bug: the message was owed, and never left.
+- An `SPUBLISH` returned 0 during a compute node's pause, and a confirmed subscriber missed it. An heir knows no subscribers, so 0 is right if they are then disconnected (S35). But `UNSUBSCRIBE` could hide that: causes 2 and 4 of [B493](bugs/B493-unsubscribe-hides-a-gap.md).
 
 ## The outside scripts of B1 to B186
 
