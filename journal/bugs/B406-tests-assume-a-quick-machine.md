@@ -42,3 +42,5 @@ To tell a long turn from a starved one, `perf` sampled each worker's processor t
 | `repair_waits_for_a_partition…` | 4: 0 of 4 | Not reproduced. | None. |
 
 The unchanged tests judge what a node does with its processor. The simulator charges nothing for work, so it cannot stand in for them yet.
+
+With B113's fix taken out (`CROWDED_PATIENCE`), both the old and the new `replies_for_a_frozen_node…` passed 3 runs of 3. A caller's share (S107) may now be enough to keep the outlet open, but that was not checked.
