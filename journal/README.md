@@ -140,6 +140,8 @@ Read these first, in order.
 | [forwarding](forwarding.md) | What a forwarded request costs, and the pacing of batches |
 | [nodes-that-fail-together](nodes-that-fail-together.md) | Nodes that fail together |
 | [waiting-and-publishing](waiting-and-publishing.md) | Waiting, publishing, and what else applications need |
+| [a-script-waits-for-its-messages](a-script-waits-for-its-messages.md) | Why a script's reply waits for its messages |
+| [sharded-subscriptions](sharded-subscriptions.md) | Where a cluster client's sharded subscription lives |
 | [users](users.md) | Users and their rights |
 | [bullmq-rate](bullmq-rate.md) | Why BullMQ is slower than on Valkey |
 
@@ -148,9 +150,10 @@ Read these first, in order.
 | File | Decides |
 |---|---|
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Throughput before and after the fixes in bugs/ |
+| [assumptions](assumptions.md) | Which bugs no server can prevent, and the attempt to break each argument |
 | [changed-tests](changed-tests.md) | Which changed tests were looser, and how each was restored |
 | [test-code](test-code.md) | Which harnesses and clients were merged |
-| [steady-tests](steady-tests.md) | Why tests failed now and then, and how many run at once, on what |
+| [steady-tests](steady-tests.md) | Why tests failed now and then, how many run at once, and CI's two tiers |
 | [simulation](simulation.md) | How the simulator is built, and every bug that it found |
 | [outside-check](outside-check.md) | Checking the promises with no code in common, and each run's results |
 | [generating-load](generating-load.md) | Load that measures the server and not the generator |

@@ -1,7 +1,7 @@
 # Bugs
 
 This is the state of each bug from B190 on. Older ones have their files here too, and the open ones among them are in [the known issues](../../docs/known-issues.md).
-B200 to B297 come from outside testing of 65813d0e. B350 to B368 come from independent testing of the work after it, and B390 on from more such testing, from attempts to break the fixes, or from CI.
+B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that of 513b6629. B350 to B368 come from independent testing of the work after it, and B390 on from more such testing, from attempts to break the fixes, or from CI.
 
 ## Open
 
@@ -12,22 +12,17 @@ B200 to B297 come from outside testing of 65813d0e. B350 to B368 come from indep
 | [B402](B402-long-replies-take-the-reserve.md) | In a full pool, writes with long replies stall others' deletes | Tried and failed |
 | [B403](B403-full-pool-refuses-large-getdel.md) | A full pool refuses `GETDEL` of 4 MB through a gateway | Not reached |
 | [B408](B408-repair-refuses-puts.md) | A small pool within the sizing rule answers `OOM` during a repair | Not reached |
-| [B455](B455-owed-message-dies-with-its-gateway.md) | A script's waiting message dies with its gateway | Caused by B439's fix, which stays because that bug was worse |
 | [B457](B457-stores-pass-the-budget.md) | Commands that store 100,000 long members pass the budget | Not reached |
 | [B458](B458-counting-scripts-use-up-interpreters.md) | Scripts that use `PUBLISH`'s result are slow, and use up the interpreters | Caused by B421's fix, which stays because that bug was worse |
-| [B492](B492-accepted-loss-forgets-databases.md) | After an accepted loss, `DBSIZE` counts other databases' keys | Not reached |
-| [B493](B493-unsubscribe-hides-a-gap.md) | `UNSUBSCRIBE` is confirmed without an earlier message | Not reached |
 
 ## Partly fixed
 
 | Bug | What happened | What is left |
 |---|---|---|
-| [B190](B190-a-clone-displaces-its-original.md) | A cluster follows a clone of itself | A declared clone is served apart. Its file says why no fix is possible |
-| [B202](B202-the-order-erased-the-only-copy.md) | The standing order erases the only disk that has some acknowledged writes | Not if the partner's device is rolled back in place, and every writer died too |
-| [B210](B210-old-directories-win.md) | Compute nodes leave the disks in `--pool` for old copies at their former addresses | Not if `--pool` has proxies |
-| [B219](B219-leave-applies-twice.md) | A planned leave, or a gateway's clean stop, makes default ioredis apply writes twice | Not for a client that stands still for over 3 s |
-| [B224](B224-time-repeats-in-scripts.md) | `TIME` has only milliseconds, so a sliding-window limiter of 100 admits over 1,200 | Not after an owner whose time was over a second ahead |
-| [B235](B235-celery-runs-twice.md) | Celery runs tasks twice when any node dies, despite the manual's remedy | The manual's recipe is right now. A worker that gossips still does it |
+| [B190](B190-a-clone-displaces-its-original.md) | A cluster follows a clone of itself | The rest is [an assumption](../assumptions.md) |
+| [B202](B202-the-order-erased-the-only-copy.md) | The standing order erases the only disk that has some acknowledged writes | The rest is [an assumption](../assumptions.md) |
+| [B219](B219-leave-applies-twice.md) | A planned leave, or a gateway's clean stop, makes default ioredis apply writes twice | The rest is [an assumption](../assumptions.md) |
+| [B224](B224-time-repeats-in-scripts.md) | `TIME` has only milliseconds, so a sliding-window limiter of 100 admits over 1,200 | The rest is [an assumption](../assumptions.md) |
 | [B247](B247-removals-wedge-a-full-pool.md) | Pops, or mere reads, leave a full pool stuck for good: `DEL` and `FLUSHALL` fail | The cause is fixed. A reserve for deletes, and recovery of a wedged pool, [were tried and failed](../../experiments/reserve-for-deletes.patch). [A second try](../../experiments/overdraft-for-deletes.patch), which covers B401 and B402 too, is not fully tested. The drill that it failed was itself wrong |
 | [B263](B263-bullmq-cannot-finish-jobs.md) | BullMQ can finish no job once `removeOnComplete` meets a backlog | Not beyond 130,000 jobs |
 | [B264](B264-short-trim-refused.md) | A capped stream refuses every `XADD`, and a short trim fails where a longer one works | Not for a trim that fits in no way |
@@ -35,17 +30,9 @@ B200 to B297 come from outside testing of 65813d0e. B350 to B368 come from indep
 | [B271](B271-slow-gateway-starves-others.md) | One gateway on a slow link makes a node's other readers wait 15 s | Not for one reply of over 48 MiB |
 | [B283](B283-full-pool-refuses-hdel.md) | A full pool refuses `HDEL` on old hashes | Not for hashes of a megabyte in a small pool |
 | [B293](B293-import-gives-up-on-long-read.md) | `import` cannot copy a collection that takes over 6 s to read | Not for streams, or collections that keep changing |
-| [B330](B330-damaged-receipt-runs-twice.md) | A damaged sheet of receipts lets a write run twice | Not if the sender's time is two minutes ahead, and its repeat as late |
-| [B351](B351-sharded-messages-twice.md) | Ioredis gets sharded messages twice after a join | Not for relayed slots, or node-redis's `SUNSUBSCRIBE` |
-| [B357](B357-a-replaced-export-overwrites.md) | An export that wakes overwrites a standby in use | Not for libraries that go to a cluster of 65813d0e |
-| [B406](B406-tests-assume-a-quick-machine.md) | Tests that assumed a quick machine | Three tests fail when a starved node is replaced. Five other failures did not repeat |
+| [B406](B406-tests-assume-a-quick-machine.md) | Tests that assumed a quick machine | Six tests still fail when their nodes have a small part of a core. Two failures did not repeat |
 | [B423](B423-waiter-of-two-keys-passes.md) | A client that waits for two keys passes an earlier one | Not if a push comes during its try |
-| [B439](B439-saved-script-loses-reply.md) | Another key's refusal destroyed a saved script's reply | Not once 32 MiB of messages wait |
-| [B442](B442-redis-rs-resends-pipeline.md) | Redis-rs applied a pipeline's writes twice | A `PUBLISH` beside a `MOVED` is repeated, as on Valkey Cluster |
 | [B444](B444-celery-exits-after-outage.md) | A Celery worker exited for good after an outage of 5 s | Not for a worker with a write in flight |
-| [B456](B456-script-checks-differ.md) | Two checks of scripts differed from Valkey's | Read-only scripts may still call five commands that Valkey refuses |
-| [B462](B462-keys-expire-in-mid-script.md) | Keys expired in the middle of a script | `DEL`'s count, beyond 1,024 keys |
-| [B470](B470-busy-woken-node-misses-a-hang-up.md) | A node that woke to much work put an old value back | Not if requests that write nothing come first. A gateway still goes on after looking for 1 s (S44) |
 
 ## Fixed
 
@@ -66,6 +53,7 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B207](B207-only-missing-skips-functions.md) | `restore --only-missing` leaves out all functions, and exits 0 |
 | [B208](B208-import-from-tenure-skips-databases.md) | `import` from a Tenure leaves out databases 1 to 15, and exits 0 |
 | [B209](B209-a-copy-ruins-its-original.md) | A copy of a pool displaces or corrupts the original, also where the manual says that it cannot (B190) |
+| [B210](B210-old-directories-win.md) | Compute nodes leave the disks in `--pool` for old copies at their former addresses |
 | [B211](B211-twins-split-one-copy.md) | A pool of one copy splits when two copies of a directory start together (B103) |
 | [B212](B212-damage-taken-for-the-journals-end.md) | Damage over a journal's last batches is taken for its end, with no word |
 | [B213](B213-deaf-on-an-isolated-node.md) | Subscribers of an isolated node miss messages, and stay connected |
@@ -88,6 +76,7 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B232](B232-expired-overtakes-writes.md) | A key's `expired` overtakes the events of its earlier writes |
 | [B233](B233-events-differ.md) | Twenty cases have false or missing events, and the catalog has its own |
 | [B234](B234-publish-counts-nobody.md) | `PUBLISH` and `PUBSUB NUMSUB` count no subscriber during a move |
+| [B235](B235-celery-runs-twice.md) | Celery runs tasks twice when any node dies, despite the manual's remedy |
 | [B236](B236-limited-trim-never-trims.md) | `MAXLEN ~` with a `LIMIT` under 100 never trims |
 | [B237](B237-failed-watch-commits.md) | A `WATCH` that gets `CROSSSLOT` does not spoil its transaction |
 | [B238](B238-two-names-one-key.md) | Two names are one key in a numbered database |
@@ -143,15 +132,18 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B296](B296-export-lets-connections-idle.md) | It also fails if its first copy outlasts Valkey's `timeout` |
 | [B297](B297-move-memory-does-not-wait.md) | `move-memory --wait` does not wait while all memory nodes are starting |
 | [B310](B310-two-renamings-both-succeed.md) | Two renamings at once both succeed |
+| [B330](B330-damaged-receipt-runs-twice.md) | A damaged sheet of receipts lets a write run twice |
 | [B340](B340-scans-show-staging-keys.md) | Scans show staging keys |
 | [B341](B341-late-write-in-numbered-database.md) | A gateway skips its wait for a hang-up in numbered databases |
 | [B342](B342-import-keeps-expired-key.md) | An import revives an expired key |
 | [B350](B350-detained-write-stalls-slot.md) | Pipelines that read and then write stall a database |
+| [B351](B351-sharded-messages-twice.md) | Ioredis gets sharded messages twice after a join |
 | [B352](B352-key-rules-depose-node.md) | A large request under many wildcard rules stalls its node |
 | [B353](B353-cluster-client-counts-database-thrice.md) | Cluster clients count a numbered database once for each node |
 | [B354](B354-bullmq-flow-is-refused.md) | BullMQ cannot add a flow of 1,000 jobs |
 | [B355](B355-large-catalog-stalls-nodes.md) | A large catalog stalls nodes at each change |
 | [B356](B356-a-loss-empties-the-standby.md) | An export deletes lost keys from its standby |
+| [B357](B357-a-replaced-export-overwrites.md) | An export that wakes overwrites a standby in use |
 | [B358](B358-a-loss-mixes-up-fields.md) | After `accept-loss`, fields have other fields' values |
 | [B359](B359-an-earlier-gateway-garbles-replies.md) | A gateway of 65813d0e misreads new owners |
 | [B360](B360-a-hash-of-two-releases-counts-as-damaged.md) | A hash that both releases changed counts as damaged |
@@ -193,8 +185,10 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B436](B436-ioredis-deaf-for-good.md) | After an outage, an ioredis subscriber never heard again |
 | [B437](B437-served-after-a-fork-was-found.md) | A compute node served keys after it had found a second pool |
 | [B438](B438-held-message-passes-refusal.md) | A saved message passed one that was refused while both waited |
+| [B439](B439-saved-script-loses-reply.md) | Another key's refusal destroyed a saved script's reply |
 | [B440](B440-the-order-sleeps-beside-a-dead-machine.md) | The standing order never acted beside a dead machine of two members |
 | [B441](B441-redis-rs-manager-commits-unwatched.md) | redis-rs's `ConnectionManager` committed a watched transaction unchecked |
+| [B442](B442-redis-rs-resends-pipeline.md) | Redis-rs applied a pipeline's writes twice |
 | [B443](B443-gateway-forgets-dead-nodes.md) | A gateway never dialled a node that was dead at its last news |
 | [B445](B445-subscription-overtakes-publish.md) | `SUBSCRIBE` and `UNSUBSCRIBE` overtook their connection's earlier `PUBLISH` |
 | [B446](B446-keyless-work-waits-for-slot-zero.md) | Through a gateway, work without keys waited for the owner of slot 0 |
@@ -206,21 +200,37 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B452](B452-a-second-loss-is-missed.md) | A restore exited 0 through a second accepted loss |
 | [B453](B453-replaced-after-moves.md) | No compute node started after two members that had once moved were replaced |
 | [B454](B454-a-paused-import-overwrites.md) | A paused `import --follow` woke, and overwrote applications' writes |
+| [B455](B455-owed-message-dies-with-its-gateway.md) | A script's waiting message dies with its gateway |
+| [B456](B456-script-checks-differ.md) | Two checks of scripts differed from Valkey's |
 | [B460](B460-request-passes-rerun-script.md) | In a leave or a kill, a pipelined `GET` or `DEL` passed the script ahead of it |
 | [B461](B461-time-ahead-of-lifetimes.md) | A script's `TIME` ran ahead of the time that its lifetimes count from |
+| [B462](B462-keys-expire-in-mid-script.md) | Keys expired in the middle of a script |
 | [B463](B463-write-awaiting-note-lands-late.md) | A write that waited for its database's note undid a later one |
 | [B464](B464-timed-replies-take-the-reserve.md) | Scripts that only read `TIME` and a long value took a full pool's reserve |
+| [B470](B470-busy-woken-node-misses-a-hang-up.md) | A node that woke to much work put an old value back |
 | [B471](B471-fleet-gives-init-too-little-time.md) | A local cluster failed to start if its memory nodes took over 10 s |
 | [B480](B480-unsubscribe-drops-messages.md) | `UNSUBSCRIBE` dropped messages that were published before it |
 | [B481](B481-several-errors-for-one-subscribe.md) | One refused `PSUBSCRIBE` got several errors, and shifted later replies |
 | [B482](B482-hole-behind-a-confirmation.md) | A subscriber read its confirmation, then messages 1 and 3 |
 | [B483](B483-acl-change-stalls-a-node.md) | A change of the ACL file got a node with many subscriptions deposed |
-| [B487](B487-dormant-sockets-shut-out-clients.md) | One thread's closed connections shut clients out of the others |
 | [B484](B484-long-unsubscribe-gets-no-reply.md) | A very long `UNSUBSCRIBE` is disconnected |
+| [B487](B487-dormant-sockets-shut-out-clients.md) | One thread's closed connections shut clients out of the others |
 | [B488](B488-first-writes-are-refused.md) | On slow disks, a database's first writes are refused |
 | [B490](B490-tests-of-receipts-in-a-full-pool.md) | Two tests of receipts fail now and then |
 | [B491](B491-migrate-leaves-an-index-uncopied.md) | `migrate` leaves an index with one copy, so a lost disk takes its whole partition |
+| [B492](B492-accepted-loss-forgets-databases.md) | After an accepted loss, `DBSIZE` counts other databases' keys |
+| [B493](B493-unsubscribe-hides-a-gap.md) | `UNSUBSCRIBE` is confirmed without an earlier message |
 | [B494](B494-test-hangs-up-too-late.md) | A test of late writes fails in its set-up now and then |
+| [B500](B500-limit-replaces-saved-reply.md) | An error for a limit replaced a saved pop's reply (also B501; B511 is the rest of B456) |
+| [B506](B506-export-to-older-cluster.md) | A paused export loads a library into an older cluster |
+| [B507](B507-tagged-scan-finds-nothing.md) | A scan for one hash tag found nothing at its slot's owner |
+| [B509](B509-added-node-takes-callers-zone.md) | `add-memory` took its caller's zone |
+| [B510](B510-one-machine-passes-for-three.md) | One machine passed for three zones |
+| [B512](B512-wide-script-misses-expired-key.md) | A wide script misses a key that expired while it ran |
+| [B513](B513-node-redis-hears-twice.md) | After a join, node-redis hears sharded messages twice |
+| [B520](B520-gathered-replies-have-no-limit.md) | `MGET` over several slots has no limit on memory |
+| [B530](B530-paused-node-wedges-lane.md) | A short pause stops a node's way to a partition for good |
+| [No number](long-reply-is-copied-in-one-turn.md) | A write's long reply is copied in one turn |
 
 ## What the fixes still lack
 
