@@ -67,3 +67,4 @@ On the cluster port `DBSIZE` still counts what the node owns.
 `KEYS` and `RANDOMKEY` were unknown commands, so they could not mislead. When `KEYS` was added, it took `SCAN`'s rule: a node's own share would have missed keys that were moving, and the whole list from every node would have repeated each for most libraries.
 
 Later, [B176](bugs/B176-map-names-no-lister.md) showed that a map could still lack a lister, and maps are now checked for one.
+[B507](bugs/B507-tagged-scan-finds-nothing.md) showed that some clients ask only one node, and [B508](bugs/B508-scan-repeats-after-restarts.md) has the attempts to end the repeats.
