@@ -143,10 +143,21 @@ fn half_a_collection_is_in_no_listing_and_goes_with_a_flush() {
     let import = ["import", "--rate", "1KB", "--from", &valkey.address().to_string()];
     let (_import, mut client) = (Follower::spawn(&mut cluster.command(&import)), cluster.connect());
     let began = Instant::now();
-    while client.insist("DBSIZE") == Value::Integer(0) {
+    let stored = |client: &mut Connection| {
+        let (mut count, mut hash) = (0, 0);
+        while hash >= 0 {
+            let page = client.insist(&format!("TENURE.SCAN 0 {hash} 10000"));
+            let Some([_, Value::Integer(next), Value::Array(keys)]) = page.as_array() else {
+                panic!("{page:?}")
+            };
+            (count, hash) = (count + keys.len(), *next);
+        }
+        count
+    };
+    while stored(&mut client) == 0 {
         assert!(began.elapsed().as_secs() < 60, "no part came");
     }
     assert_eq!(["KEYS *", "RANDOMKEY"].map(|it| client.insist(it)), [Value::Array(Vec::new()), Value::Null]);
     client.insist("FLUSHALL");
-    assert_eq!(client.insist("DBSIZE"), Value::Integer(0));
+    assert_eq!(stored(&mut client), 0);
 }
