@@ -1,6 +1,6 @@
 # B118: a write with a half-close is refused, though its connection had no silence
 
-- **Status.** Both ways are fixed, except for a pipeline that is longer than the sockets hold.
+- **Status.** The first way is fixed. The fix of the second lost writes ([B495](B495-write-behind-a-slow-command-lands-late.md)), and was taken back with its test.
 - **Found by** sending commands as `nc -N` does, on this release and on 0.3.0.
 - **Shows as** `TRYAGAIN the slot is changing owner` for 10 of 20 `SET`s, on a healthy, quiet cluster's any-key port, and for 72 of a pipeline of 100. Each came at once on a new connection.
   A client that closes without reading loses 10 of 20 with no sign. 0.3.0 applies them all, as does this release with no half-close.

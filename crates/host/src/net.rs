@@ -25,6 +25,8 @@ pub(crate) struct Readiness {
     read_in: u64,
     /// A turn that began before the peer hung up. For a listener, before any caller that is waiting connected.
     open_in: u64,
+    /// It had nothing to read at this time. Only a listener keeps it up to date.
+    empty_at: Instant,
 }
 
 const READ: usize = 0;
@@ -32,7 +34,10 @@ const WRITE: usize = 1;
 
 impl Readiness {
     #[inline(always)]
-    pub fn note(&mut self, event: Event, turn: u64, now: impl FnOnce() -> Instant) {
+    pub fn note(&mut self, event: Event, turn: u64, last_turn_began: Instant, now: impl FnOnce() -> Instant) {
+        if self.directions[READ].blocked {
+            self.empty_at = self.empty_at.max(last_turn_began);
+        }
         // A hang-up can wait behind unread bytes for any time. It is recent only if the last turn began with none.
         if self.directions[READ].blocked && self.hung_up_at.is_none() && turn > self.read_in + 1 {
             self.open_in = turn - 1;
@@ -124,16 +129,26 @@ pub struct Listener(Socket);
 
 impl Listener {
     pub fn bind(address: &str) -> io::Result<Listener> {
-        runtime::with(|core| core.host.listen(address)).map(|id| Listener(Socket::adopt(id)))
+        let empty_at = crate::now();
+        let socket = Socket::adopt(runtime::with(|core| core.host.listen(address))?);
+        socket.readiness(|readiness| readiness.empty_at = empty_at);
+        Ok(Listener(socket))
+    }
+
+    /// The caller that was last accepted had not come by then.
+    pub fn empty_at(&self) -> Instant {
+        self.0.readiness(|readiness| readiness.empty_at)
     }
 
     pub async fn accept(&self) -> io::Result<(Stream, IpAddr)> {
         loop {
+            let before = crate::latest_reading();
             if let Some((id, peer)) = self.0.attempt(READ, || self.0.host.accept(self.0.id))? {
                 let (socket, open_in) = (Socket::adopt(id), self.0.readiness(|listener| listener.open_in));
                 socket.readiness(|readiness| readiness.open_in = open_in);
                 return Ok((Stream(socket), peer));
             }
+            self.0.readiness(|readiness| readiness.empty_at = before);
             poll_fn(|context| self.0.poll_ready(READ, context)).await;
         }
     }

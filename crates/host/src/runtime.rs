@@ -36,6 +36,7 @@ pub(crate) struct Core {
     pub sockets: RefCell<Vec<Readiness>>,
     pub wake_handle: Rc<Signal>,
     pub turns: Cell<u64>,
+    turn_began: Cell<Instant>,
     /// When a task first waited for a tick.
     pub first_tick: OnceCell<Instant>,
     serial: Cell<u64>,
@@ -75,6 +76,7 @@ impl Runtime {
             sockets: RefCell::default(),
             wake_handle: Rc::default(),
             turns: Cell::new(0),
+            turn_began: Cell::default(),
             first_tick: OnceCell::new(),
             serial: Cell::new(0),
         };
@@ -101,6 +103,7 @@ impl Runtime {
             events.into_iter().for_each(|event| core.deliver(event));
             while core.at_next_turn.resume_one() {}
             let began = core.now();
+            core.turn_began.set(began);
             core.fire_timers(began);
             loop {
                 core.run_ready();
@@ -140,7 +143,7 @@ impl Core {
             Event::WakeHandle => self.wake_handle.notify(),
             Event::Readable(socket) | Event::Writable(socket) | Event::HungUp(socket) => {
                 if let Some(readiness) = self.sockets.borrow_mut().get_mut(socket) {
-                    readiness.note(event, self.turns.get(), || self.now());
+                    readiness.note(event, self.turns.get(), self.turn_began.get(), || self.now());
                 }
             }
         }

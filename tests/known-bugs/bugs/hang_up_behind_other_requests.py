@@ -2,6 +2,7 @@
 
 It sends them and many SETs to a paused node, closes its sending half, and writes the key elsewhere. Right: the key keeps
 the new value. --control sends only the SETs. --pings begins with PINGs. --alone has no busy neighbour. --close closes fully.
+--gateway pauses a gateway, and not a node.
 """
 
 import signal
@@ -23,8 +24,12 @@ def case(lab, control):
     cluster = Cluster(lab, compute=2, partitions=1)
     owner = cluster.owner("a")
     node, elsewhere, values = next(it for it in cluster.compute if it is not owner), Connection(owner.any_key), []
+    address = node.any_key
+    if "--gateway" in sys.argv:
+        node = cluster.start_gateway()
+        address = node.listen
     for key in "abcdef":
-        busy, client = Connection(node.any_key), Connection(node.any_key)
+        busy, client = Connection(address), Connection(address)
         busy.call("PING"), client.call("PING")
         first = [] if control else [("PING",)] * 20_000 if "--pings" in sys.argv else loads(key, 5)
         node.signal(signal.SIGSTOP)

@@ -1,7 +1,6 @@
 //! What is known of a client that sends faster than its requests are taken. `serving::backlog` acts on it.
 
 use std::cell::Cell;
-use std::time::Duration;
 
 /// Many clients send a whole pipeline before they read a reply. They would deadlock against a server that
 /// stopped reading, so this much is read from any client that is behind with its replies...
@@ -10,10 +9,6 @@ pub const READ_AHEAD_BYTES: usize = 32 << 20;
 pub const STUCK_READ_AHEAD_BYTES: usize = 128 << 20;
 /// Less than any socket holds. A hang-up may be stuck behind this much.
 pub const BACKLOG_BYTES: usize = 32 << 10;
-/// A backlog that has not grown for this long has been read to its end.
-pub const BACKLOG_QUIET: Duration = Duration::from_millis(50);
-/// The time that a front has to reach that end.
-pub const BACKLOG_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Backlog {
@@ -22,8 +17,6 @@ pub struct Backlog {
     /// Looks in a row at which it had taken no reply, and no more could be read.
     pub full_looks: Cell<u32>,
     pub is_stuck: Cell<bool>,
-    /// A request is parked for long, and what follows it is read ahead so that a hang-up shows.
-    pub is_searched: Cell<bool>,
 }
 
 impl Backlog {

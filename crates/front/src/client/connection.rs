@@ -133,7 +133,14 @@ impl Visited for Connection {
 }
 
 impl Connection {
-    pub fn new(id: u64, stream: Stream, address: IpAddr, port: Port, flight: Rc<Flight>) -> Connection {
+    pub fn new(
+        id: u64,
+        stream: Stream,
+        address: IpAddr,
+        port: Port,
+        queued_since: Instant,
+        flight: Rc<Flight>,
+    ) -> Connection {
         let unknown = Ends { local: ([0; 4], 0).into(), remote: SocketAddr::new(address, 0) };
         Connection {
             id,
@@ -157,7 +164,7 @@ impl Connection {
             refusals: RefCell::default(),
             overtaking: RefCell::default(),
             timed_out_at: Cell::new(None),
-            lateness: Lateness::new(now()),
+            lateness: Lateness::new(queued_since),
             burst: Burst::default(),
             backlog: Backlog::default(),
             pacing: Pacing::default(),
@@ -217,7 +224,7 @@ impl Connection {
         }
     }
 
-    /// If so, it may write no more.
+    /// S20. If so, it may write no more.
     #[inline]
     pub fn has_given_up(&self) -> bool {
         // The end of a TLS session has no time of its own.
@@ -349,6 +356,9 @@ impl Connection {
         let output = self.output.borrow();
         if output.is_empty() && matches!(self.intake.get(), Intake::Barrier) {
             self.intake.set(Intake::Open);
+            if self.parked_bytes() > 0 || self.input.borrow().bytes() > 0 || self.is_readable() {
+                self.lateness.note_kept_waiting();
+            }
         }
         let is_held = self.is_ending() || !matches!(self.intake.get(), Intake::Open);
         !is_held && output.has_room() && (!self.is_crowded() || !output.awaits_answers())

@@ -1,29 +1,34 @@
-//! S20: once a client's hang-up has been seen, no further write of its connection starts, whatever that waited for.
+//! S20: whether a write's client has given up. Every write asks [`Lateness::has_given_up`] just before it starts.
 //!
-//! The one exception is a hang-up that came before the client could have timed out, which is a half-close. A request that
-//! follows a silence may be of any age, so no hang-up behind it is one. `serving::late` makes such a write wait for it.
+//! The answer goes by the age of the write's pipeline, and never by what it waited for. So a new kind of wait needs no
+//! care. A request that follows a silence may be of any age, and `serving::late` looks for a hang-up behind it.
 
 use std::cell::Cell;
 use std::time::Duration;
 
-use tenure_host::{Instant, now};
+use tenure_host::{Instant, hooks, latest_reading, now};
 use tenure_orders::link::SILENCE;
 
 /// A request can be taken 160 ms late unnoticed, and a client may time out after 200 ms. So none does for this long.
 pub const BEFORE_ANY_TIME_OUT: Duration = Duration::from_millis(40);
-/// A hang-up can be behind megabytes of requests.
+/// An earlier hang-up may be a half-close, or a close whose client goes on to write elsewhere. So it is excused this long.
+pub const HALF_CLOSE: Duration = Duration::from_millis(100);
+/// What was held up may come in several bursts, each of which looks like a new pipeline.
 const AFTERMATH: Duration = Duration::from_secs(1);
 
-/// It only moves down.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Client {
-    Present,
-    HalfClosed,
-    GivenUp,
+/// What a connection's next write must do first, about a hang-up that has yet to show.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Search {
+    None,
+    /// The connection was silent. That is usually its client's doing.
+    Brief,
+    /// This front left its requests waiting, so the hang-up may be behind all that two kernels hold.
+    ToTheEnd,
 }
 
 pub struct Lateness {
-    client: Cell<Client>,
+    /// From when its client counts as having given up, once a hang-up has been seen.
+    given_up_at: Cell<Option<Instant>>,
     /// When a request was last taken, or went on after being parked.
     looked_at: Cell<Instant>,
     /// More had come behind that one.
@@ -34,52 +39,86 @@ pub struct Lateness {
     doubted_until: Cell<Instant>,
     /// When the last silence began.
     pub silent_since: Cell<Instant>,
-    /// No write has waited for a hang-up since the last silence.
-    wants_a_wait: Cell<bool>,
+    search: Cell<Search>,
 }
 
 impl Lateness {
-    pub fn new(opened: Instant) -> Lateness {
-        let (has_followers, doubted_until, silent_since, wants_a_wait) = Default::default();
-        let (client, looked_at, busy_since) =
-            (Cell::new(Client::Present), Cell::new(opened), Cell::new(opened));
-        Lateness { client, looked_at, has_followers, busy_since, doubted_until, silent_since, wants_a_wait }
+    /// S145: `queued_since` is no later than the connection's arrival, however long it took to be accepted.
+    pub fn new(queued_since: Instant) -> Lateness {
+        let (given_up_at, has_followers, doubted_until, silent_since) = Default::default();
+        let (looked_at, busy_since) = (Cell::new(queued_since), Cell::new(queued_since));
+        let search = Cell::new(Search::None);
+        let lateness = Lateness {
+            given_up_at,
+            looked_at,
+            has_followers,
+            busy_since,
+            doubted_until,
+            silent_since,
+            search,
+        };
+        lateness.note_kept_waiting();
+        lateness
     }
 
-    /// Returns whether the request should wait for a hang-up, if it writes.
+    /// `may_be_first`: it has just been read, and all before it have been answered.
     #[inline]
-    pub fn note_request(&self, now: Instant, is_alone: bool, has_followers: bool) -> bool {
-        let before = self.looked_at.replace(now);
-        if now >= before + SILENCE {
-            self.silent_since.set(before);
-            self.doubted_until.set(now + AFTERMATH);
-            self.wants_a_wait.set(true);
+    pub fn note_request(&self, now: Instant, may_be_first: bool, has_followers: bool) -> Search {
+        if self.is_silent(now) {
+            self.doubt(now, Search::Brief);
         }
-        let is_doubted = now < self.doubted_until.get();
-        if !self.has_followers.replace(has_followers) && is_alone && !is_doubted {
+        self.looked_at.set(now);
+        if !self.has_followers.replace(has_followers) && may_be_first && now >= self.doubted_until.get() {
             self.busy_since.set(now);
+            self.search.set(Search::None);
         }
-        is_doubted && self.wants_a_wait.get()
+        self.search.get()
     }
 
-    pub fn note_wait(&self) {
-        self.wants_a_wait.set(false);
+    /// As the front turns to a connection whose requests it would not take until now.
+    pub fn note_kept_waiting(&self) {
+        if self.is_silent(latest_reading()) {
+            self.doubt(latest_reading(), Search::ToTheEnd);
+        }
+    }
+
+    /// For requests that waited through a pause of the front, which its clock may not have counted.
+    pub fn note_pause(&self) {
+        self.doubt(now(), Search::ToTheEnd);
+    }
+
+    pub fn note_search(&self) {
+        self.search.set(Search::None);
         self.looked_at.set(now());
     }
 
     #[inline]
+    fn is_silent(&self, now: Instant) -> bool {
+        now >= self.looked_at.get() + SILENCE
+    }
+
+    fn doubt(&self, now: Instant, search: Search) {
+        self.silent_since.set(self.looked_at.get());
+        self.doubted_until.set(now + AFTERMATH);
+        self.search.update(|wanted| wanted.max(search));
+    }
+
+    /// Once true, it stays so. It reads no clock until there is a hang-up.
+    #[inline]
     pub fn has_given_up(&self, hung_up_at: impl FnOnce() -> Option<Instant>) -> bool {
-        if self.client.get() == Client::Present
+        if self.given_up_at.get().is_none()
             && let Some(at) = hung_up_at()
         {
-            let is_early = at < self.busy_since.get() + BEFORE_ANY_TIME_OUT;
-            self.client.set(if is_early { Client::HalfClosed } else { Client::GivenUp });
+            let began = self.busy_since.get();
+            let is_early = at < began + BEFORE_ANY_TIME_OUT;
+            let excuse = if hooks::sabotaged("S20.age") { Duration::from_secs(60) } else { HALF_CLOSE };
+            self.given_up_at.set(Some(if is_early { began.min(at) + excuse } else { at }));
         }
-        self.client.get() == Client::GivenUp
+        self.given_up_at.get().is_some_and(|at| now() >= at)
     }
 
     /// For a client that may have, though no hang-up shows it.
     pub fn take_for_given_up(&self) {
-        self.client.set(Client::GivenUp);
+        self.given_up_at.set(Some(Instant::default()));
     }
 }

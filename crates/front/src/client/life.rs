@@ -76,25 +76,20 @@ pub enum Intake {
     Open,
     /// Until every earlier request has been answered.
     Barrier,
-    /// A write waits for a hang-up. `received` is the connection's bytes at the last look, if more are expected.
-    AwaitingHangUp {
-        since: Instant,
-        received: Option<u64>,
-    },
+    /// A write waits for a hang-up. See `serving::late`.
+    AwaitingHangUp,
 }
 
 /// The connection's own task runs them all.
 #[derive(Clone, Copy)]
 pub enum Timer {
-    /// The next step of [`Intake::AwaitingHangUp`].
-    HangUp,
     /// The next look at a client that sends and does not read.
     Backlog,
     /// The next step of a state between `Serving` and `Ending`.
     Retirement,
 }
 
-const TIMERS: [Timer; 3] = [Timer::HangUp, Timer::Backlog, Timer::Retirement];
+const TIMERS: [Timer; 2] = [Timer::Backlog, Timer::Retirement];
 
 #[derive(Default)]
 pub struct Timers {
@@ -255,6 +250,6 @@ impl Connection {
     }
 
     pub fn awaits_hang_up(&self) -> bool {
-        matches!(self.intake.get(), Intake::AwaitingHangUp { .. })
+        self.intake.get() == Intake::AwaitingHangUp
     }
 }

@@ -25,7 +25,7 @@ mod sharing;
 pub use clients::Clients;
 pub use connection::{Connection, Port, Reading};
 pub use description::protocol_number;
-pub use lateness::BEFORE_ANY_TIME_OUT;
+pub use lateness::{BEFORE_ANY_TIME_OUT, HALF_CLOSE, Search};
 pub use life::{Intake, LOOK, Life, Retirement, Timer};
 pub use lingering::LINGERING_QUIET;
 pub use output::{Encoded, Ticket};

@@ -1,26 +1,21 @@
 //! Replies and small steps that many commands share.
 
 use std::fmt::Display;
-use std::pin::pin;
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_commands::Call;
 use tenure_commands::Rejection;
-use tenure_host::{hooks, now, sleep, spawn, timeout};
+use tenure_host::spawn;
 use tenure_resp::{Reply, Request};
 
-use crate::client::backlog::BACKLOG_PATIENCE;
-use crate::client::{BEFORE_ANY_TIME_OUT, Connection, Port};
+use crate::client::{Connection, Port};
 use crate::replies;
-use crate::routing::HALF_CLOSE;
 use crate::state::Front;
 
 pub const OK: Bytes = Bytes::from_static(b"+OK\r\n");
 pub const SYNTAX_ERROR: Bytes = Bytes::from_static(b"-ERR syntax error\r\n");
 pub const NOT_AN_INTEGER: Bytes = Bytes::from_static(b"-ERR value is not an integer or out of range\r\n");
-const BACKLOG_LOOK: Duration = Duration::from_millis(3);
 
 /// A command's reply, or the error reply that cut it short.
 pub type Replied = Result<Bytes, Bytes>;
@@ -75,36 +70,7 @@ pub fn park_until(
     connection.park(request);
     let (front, connection) = (front.clone(), connection.clone());
     spawn(async move {
-        watch_for_hang_up(&front, &connection, wait(&front, &connection)).await;
+        wait(&front, &connection).await;
         replies::answer(&front, &connection, ticket, Bytes::new());
     });
-}
-
-/// S20 for a request that is parked during `wait`, as for one that is held. A hang-up comes behind all that its client
-/// sent, so that is read meanwhile. A client whose backlog cannot be read to its end is taken to have given up.
-async fn watch_for_hang_up(front: &Front, connection: &Rc<Connection>, wait: impl Future<Output = ()>) {
-    let (began, mut wait) = (connection.latest.get().began(), pin!(wait));
-    let is_over = timeout(BEFORE_ANY_TIME_OUT, wait.as_mut()).await.is_some();
-    let is_long = || began.elapsed() >= HALF_CLOSE && !hooks::sabotaged("S20");
-    if is_over && !is_long() {
-        return;
-    }
-    connection.backlog.is_searched.set(true);
-    front.clients.want_visit(connection);
-    if !is_over {
-        wait.await;
-    }
-    let may_hide_one = || is_long() && !connection.has_hung_up() && connection.has_backlog_in_socket();
-    let ended = now();
-    while may_hide_one() {
-        if ended.elapsed() >= BACKLOG_PATIENCE {
-            connection.disown();
-            break;
-        }
-        sleep(BACKLOG_LOOK).await;
-    }
-    if is_long() && connection.has_hung_up() {
-        connection.lateness.take_for_given_up();
-    }
-    connection.backlog.is_searched.set(false);
 }

@@ -8,7 +8,6 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, stream};
 use tenure_commands::{Call, Database};
-use tenure_host::now;
 use tenure_orders::PartitionId;
 use tenure_resp::key_slot;
 
@@ -19,7 +18,6 @@ use super::pages::{Position, Query, View, first_slot, read_page};
 use super::{databases, pages, spanning};
 use crate::client::{Connection, EVERY_SLOT, Port, Quirk};
 use crate::fate::{Fate, cause_of, gravest};
-use crate::routing::HALF_CLOSE;
 use crate::state::Front;
 
 const KEYS_PER_DELETE: u32 = 128;
@@ -87,10 +85,9 @@ pub fn stopped_part_way(what: &str, error: &[u8]) -> String {
 async fn flush_all(front: &Rc<Front>, connection: &Rc<Connection>, only: Option<Database>) -> Replied {
     let is_flushed =
         |key: &Bytes| Database::in_charge_of(key).is_some_and(|it| only.is_none_or(|only| it == only));
-    let (failures, began) = (RefCell::new(Vec::new()), now());
-    let is_given_up =
-        || connection.has_given_up() || connection.has_hung_up() && began.elapsed() >= HALF_CLOSE;
-    let may_go_on = || if is_given_up() || !failures.borrow().is_empty() { Err(GIVEN_UP) } else { Ok(()) };
+    let failures = RefCell::new(Vec::new());
+    let may_go_on =
+        || if connection.has_given_up() || !failures.borrow().is_empty() { Err(GIVEN_UP) } else { Ok(()) };
     let flush_page = async |partition, hash, room: &Room<'_>| {
         may_go_on()?;
         let mut page = read_page(front, Position { partition, hash }, KEYS_PER_DELETE, None).await?;

@@ -2,16 +2,16 @@
 
 use std::convert::Infallible;
 
-use tenure_host::{Instant, Stream, sleep};
+use tenure_host::{Stream, sleep};
 use tenure_orders::link::{PULSE, Writer};
 use tenure_orders::wire::{self, Notice, Permit};
 use tenure_orders::{Failure, Sending};
 
 use crate::channel::Channel;
-use crate::client::BEFORE_ANY_TIME_OUT;
+use crate::client::{BEFORE_ANY_TIME_OUT, HALF_CLOSE};
 use crate::operation::Operation;
 use crate::replies::spell_out;
-use crate::routing::{HALF_CLOSE, gives_up_waiting, is_given_up};
+use crate::routing::is_given_up;
 use crate::state::Front;
 
 pub async fn send(
@@ -76,10 +76,7 @@ fn prepare_write(front: &Front, channel: &Channel, write: &mut Operation) -> Per
         // So it comes back, and is refused in its order.
         return Permit::default();
     }
-    let (age, clock) = (write.timing.began().elapsed(), channel.clock.get());
-    // One that has closed its half could have given up unseen.
-    let is_unseen = age >= HALF_CLOSE && write.client().is_some_and(|client| client.has_hung_up());
-    let seen_at = if is_unseen { Instant(clock.0.saturating_sub(age.as_nanos() as u64)) } else { clock };
+    let (age, seen_at) = (write.timing.began().elapsed(), channel.clock.get());
     Permit {
         arrivals: channel.arrivals.get(),
         seen_at,
@@ -104,7 +101,7 @@ pub async fn vouch(front: &Front, channel: &Channel) -> Result<Infallible, Failu
             if let Some(client) = write.client().filter(|client| !are_ages_known && client.has_hung_up()) {
                 client.lateness.take_for_given_up();
             }
-            !gives_up_waiting(front, write)
+            !is_given_up(front, write)
         };
         for (id, serial) in doubted {
             let word = channel.with_write(id, |write| Some(write.serial) == serial && is_wanted(write));

@@ -1,16 +1,12 @@
 //! S20, for an operation that has been taken on and has not reached its place at an owner.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use tenure_host::hooks;
 
+use crate::client::HALF_CLOSE;
 use crate::operation::Operation;
 use crate::state::Front;
 
-/// What looks like a half-close may be a close, and its client may write elsewhere. So it is trusted no longer than this
-/// by a request that could be passed meanwhile: one that is held or doubted, and a flush.
-pub const HALF_CLOSE: Duration = Duration::from_millis(100);
 pub const STALE: Bytes = Bytes::from_static(
     b"-TRYAGAIN the request waited so long that its client may have given up; nothing was changed\r\n",
 );
@@ -29,14 +25,10 @@ pub fn is_given_up(front: &Front, write: &Operation) -> bool {
         || write.client().is_some_and(|client| client.has_given_up()) && !hooks::sabotaged("S20")
 }
 
-/// For an operation that is held or doubted. If so, its client's later writes do not start either.
+/// For an operation that is held. A read can do no harm, so it has its time whenever the hang-up came.
 pub fn gives_up_waiting(front: &Front, operation: &Operation) -> bool {
-    // A step of a command is as old as the command, which is its connection's latest.
-    let gone = operation.client().filter(|client| {
-        client.has_hung_up()
-            && operation.timing.began().min(client.latest.get().began()).elapsed() >= HALF_CLOSE
-            && !hooks::sabotaged("S20")
-    });
-    gone.inspect(|client| client.lateness.take_for_given_up()).is_some()
-        || operation.order.writes() && is_given_up(front, operation)
+    if operation.order.writes() {
+        return is_given_up(front, operation);
+    }
+    operation.timing.began().elapsed() >= HALF_CLOSE && operation.client().is_some_and(|it| it.has_hung_up())
 }

@@ -7,10 +7,10 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use tenure_host::{Listener, Stream, next_turn, prefetch, sleep, sleep_until, spawn};
+use tenure_host::{Listener, Stream, hooks, next_turn, now, prefetch, sleep, sleep_until, spawn};
 
 use super::overflow::turn_away;
-use super::{anonymous, backlog, late, overflow, retiring};
+use super::{anonymous, backlog, overflow, retiring};
 use crate::client::{Connection, Port, Timer};
 use crate::commands;
 use crate::state::Front;
@@ -44,10 +44,11 @@ pub async fn accept(front: &Rc<Front>, listener: Listener, port: Port) {
                 continue;
             }
             front.counters.connections.add();
-            let id = front.counters.connections.get() * front.config.threads as u64;
+            let id =
+                front.counters.connections.get() * front.config.threads as u64 + front.config.thread as u64;
+            let queued_since = if hooks::sabotaged("S145") { now() } else { listener.empty_at() };
             let flight = front.clients.flight.clone();
-            let connection = Connection::new(id + front.config.thread as u64, stream, address, port, flight);
-            let connection = Rc::new(connection);
+            let connection = Rc::new(Connection::new(id, stream, address, port, queued_since, flight));
             front.clients.connections.borrow_mut().insert(connection.id, connection.clone());
             spawn(attend(front.clone(), connection));
         }
@@ -92,7 +93,6 @@ async fn attend(front: Rc<Front>, connection: Rc<Connection>) {
 
 fn expire(front: &Rc<Front>, connection: &Rc<Connection>, timer: Timer) {
     match timer {
-        Timer::HangUp => late::go_on(connection),
         Timer::Backlog => backlog::prevent_deadlock(front, connection),
         Timer::Retirement => retiring::go_on(front, connection),
     }

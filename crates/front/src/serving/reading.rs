@@ -96,12 +96,9 @@ fn receive(front: &Rc<Front>, connection: &Rc<Connection>) {
     }
 }
 
-fn should_read_ahead(front: &Front, connection: &Connection) -> bool {
+pub(super) fn should_read_ahead(front: &Front, connection: &Connection) -> bool {
     let clients = &front.clients;
-    let seeks_hang_up = || {
-        (connection.awaits_hang_up() || connection.backlog.is_searched.get())
-            && clients.bytes() < clients.most_bytes / 4
-    };
+    let seeks_hang_up = || connection.awaits_hang_up() && clients.bytes() < clients.most_bytes / 4;
     connection.should_read_ahead(|| front.is_waking() || seeks_hang_up())
 }
 
@@ -123,7 +120,7 @@ fn take_requests(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &Ti
             }
             return taken;
         } else if let Some(call) = connection.parked.take() {
-            if !late::holds(front, connection, || Ok(Call::clone(&call))) {
+            if !late::holds(front, connection, true, || Ok(Call::clone(&call))) {
                 commands::run_parked(front, connection, *call);
             }
             pacing::end_request(connection);
@@ -132,7 +129,8 @@ fn take_requests(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &Ti
         let gets = gets::take(front, connection, REQUESTS_PER_VISIT.saturating_sub(taken));
         if gets == 0 {
             match connection.next_request() {
-                Ok(Some(request)) if late::holds(front, connection, || Call::new(request.clone())) => {}
+                Ok(Some(request)) if late::holds(front, connection, false, || Call::new(request.clone())) => {
+                }
                 Ok(Some(request)) => commands::dispatch(front, connection, request),
                 Ok(None) => break,
                 Err(error) => commands::reject_malformed(front, connection, error),

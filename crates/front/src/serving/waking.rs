@@ -6,21 +6,24 @@
 //!
 //! A machine whose clocks stood still learns of its pause only from the pool. So the loss of a partition counts whenever it is found.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::select;
-use tenure_host::{Instant, hooks, next_tick, now, sleep, spawn};
+use futures_util::future::{join_all, select};
+use tenure_host::{Instant, hooks, next_tick, now, sleep, spawn, timeout};
 
+use super::late;
 use crate::client::Connection;
-use crate::client::backlog::{BACKLOG_BYTES, BACKLOG_PATIENCE, BACKLOG_QUIET, READ_AHEAD_BYTES};
+use crate::client::backlog::BACKLOG_BYTES;
 use crate::state::Front;
 
 /// Shorter than any pause that counts, so that it is overdue on waking.
 const LOOK: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(1);
+/// Nothing is forwarded meanwhile. A client whose search takes longer is taken to have given up.
+const LONGEST_SEARCH: Duration = Duration::from_secs(2);
 /// Time to read what the sockets hold.
 const SETTLING: Duration = Duration::from_millis(10);
 /// A front that has no partition to show otherwise is taken to have been replaced after a pause of this length.
@@ -46,8 +49,8 @@ async fn judge(front: &Rc<Front>) {
     let pause = front.clients.pauses.last(began).filter(|pause| pause.began != waking.judged_pause.get());
     let is_confirmed = front.backend.confirm_partitions(waking.judged_losses.get()).await;
     accept_waiting_callers(front).await;
-    if let Some(pause) = pause.filter(|_| !front.has_unjudged_loss()) {
-        look_for_hang_ups(front, pause.began).await;
+    if pause.is_some() && !front.has_unjudged_loss() {
+        look_for_hang_ups(front).await;
     }
 
     let losses = front.backend.losses();
@@ -73,48 +76,26 @@ async fn accept_waiting_callers(front: &Front) {
     }
 }
 
-/// A client may have given up although nobody replaced the node. Its hang-up comes behind all that it sent, which is
-/// read ahead meanwhile. One that has sent too much for that is taken to have given up, except by a gateway, whose
-/// pauses refuse nothing (S44). So is one whose socket this node was too slow to empty in time.
-async fn look_for_hang_ups(front: &Rc<Front>, paused_at: Instant) {
-    let received = |connections: &[Rc<Connection>]| {
-        connections.iter().map(|connection| connection.input.borrow().received_bytes()).sum::<u64>()
-    };
-    let began = now();
-    let mut behind = BTreeSet::new();
-    let mut blocked = blocked_connections(front, paused_at);
-    while !blocked.is_empty() && began.elapsed() < BACKLOG_PATIENCE {
-        let before = received(&blocked);
-        blocked.iter().for_each(|connection| front.clients.want_visit(connection));
-        sleep(BACKLOG_QUIET).await;
-        behind.extend(blocked.iter().filter(|it| it.has_backlog_in_socket()).map(|it| it.id));
-        let is_read = |it: &Rc<Connection>| !it.should_read_ahead(|| true) || !it.is_readable();
-        if received(&blocked) == before && blocked.iter().all(is_read) {
-            break;
+/// A client may have given up although nobody replaced the node. Writes that have yet to be taken will look for its
+/// hang-up themselves. Those that are held, or that another node may doubt, wait for this.
+async fn look_for_hang_ups(front: &Rc<Front>) {
+    for connection in front.clients.all().iter().filter(|it| it.has_untaken_input() || it.is_readable()) {
+        connection.lateness.note_pause();
+    }
+    let search = async |connection: Rc<Connection>| {
+        if timeout(LONGEST_SEARCH, late::search(front, &connection, true)).await.is_none() {
+            connection.disown();
         }
-        blocked = blocked_connections(front, paused_at);
-    }
-    if !front.config.is_gateway() {
-        let is_overdue = began.elapsed() >= BACKLOG_PATIENCE;
-        let may_hide_one = |it: &&Rc<Connection>| {
-            it.input.borrow().bytes() >= READ_AHEAD_BYTES || is_overdue && behind.contains(&it.id)
-        };
-        blocked.iter().filter(may_hide_one).for_each(|it| it.disown());
-    }
+    };
+    join_all(blocked_connections(front).into_iter().map(search)).await;
 }
 
-/// Those that have work held, or a write that another node may doubt, and may have filled their sockets.
-/// A busy node may not yet have come round to the request that it will hold.
-fn blocked_connections(front: &Front, paused_at: Instant) -> Vec<Rc<Connection>> {
+/// Those that have work under way, and may have filled their sockets.
+fn blocked_connections(front: &Front) -> Vec<Rc<Connection>> {
     let stalls = front.lanes.stalls.borrow();
-    let mut held =
-        Vec::from_iter(stalls.values().flat_map(|stall| &stall.held).filter_map(|it| it.client().cloned()));
-    held.extend(front.channels.peers().iter().flat_map(|channel| channel.writers()));
-    let is_next = |it: &Connection| {
-        it.awaits_visit.get() && (it.parked_bytes() > 0 || it.latest.get().began() <= paused_at)
-    };
-    let late = front.clients.all().into_iter().filter(|it| it.awaits_hang_up() || is_next(it));
-    let blocked = BTreeMap::from_iter(held.into_iter().chain(late).map(|it| (it.id, it)));
+    let held = stalls.values().flat_map(|stall| &stall.held).filter_map(|it| it.client().cloned());
+    let sent = Vec::from_iter(front.channels.peers().iter().flat_map(|channel| channel.writers()));
+    let blocked = BTreeMap::from_iter(held.chain(sent).map(|it| (it.id, it)));
     blocked.into_values().filter(|it| it.bytes() >= BACKLOG_BYTES || it.has_backlog_in_socket()).collect()
 }
 

@@ -1,10 +1,10 @@
-//! Drills of S20 to S22. A scripted client writes one key through a node that does not own it.
+//! Drills of S20 to S22, S145 and S146. A scripted client writes one key through a node that does not own it.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join;
-use tenure_host::sleep;
+use tenure_host::{Stream, sleep};
 use tenure_resp::Value;
 
 use crate::scenario::cluster::Cluster;
@@ -50,6 +50,16 @@ impl Script {
         }
         Err(format!("{command} was never answered"))
     }
+
+    /// Writes the key at its owner. Nothing may change it within `span`.
+    async fn write_for_good(&self, value: &str, span: Duration) -> Result<(), String> {
+        self.insist(&self.owner, &format!("SET key {value}")).await?;
+        sleep(span).await;
+        match self.insist(&self.owner, "GET key").await? {
+            found if found.as_text() == Some(value) => Ok(()),
+            _ => Err(format!("a write that its client had given up on replaced {value:?}")),
+        }
+    }
 }
 
 async fn send(client: &mut Client, process: &Process, commands: &[&str]) -> Vec<Value> {
@@ -69,12 +79,64 @@ pub async fn give_up_and_write_again(cluster: &Rc<Cluster>) -> Result<(), String
         let writes = vec!["SET key old"; world.dice.pick(&[1, 10, 1300])];
         send(&mut client, &script.front, &[&[before], &writes[..]].concat()).await;
         drop(client);
-        script.insist(&script.owner, &format!("SET key {round}")).await?;
-        sleep(stall * 2).await;
-        let value = script.insist(&script.owner, "GET key").await?;
-        if value.as_text() != Some(&round.to_string()) {
-            return Err(format!("a write that its client had given up on changed the key to {value:?}"));
-        }
+        script.write_for_good(&round.to_string(), stall * 2).await?;
+    }
+    close_behind_a_slow_command(&script).await?;
+    time_out_in_a_listeners_queue(&script).await?;
+    hang_up_behind_a_backlog(&script).await
+}
+
+/// The hang-up comes at once, so only the write's age tells it from a half-close.
+async fn close_behind_a_slow_command(script: &Script) -> Result<(), String> {
+    let (world, front) = (&script.cluster.world, &script.front);
+    script.insist(front, "SET key first").await?;
+    let stall = world.dice.millis(400..=1000);
+    world.network.stall_connections(world, front.machine, script.owner.machine, stall);
+    let slow = world.dice.pick(&["GET key\r\nDBSIZE", "WATCH key", "EVAL_RO return(1) 1 key"]);
+    send_and_close(front, Client::ANY_KEY_PORT, &[&format!("{slow}\r\nSET key old\r\n")], Duration::ZERO)
+        .await?;
+    sleep(TIME_OUT).await;
+    script.write_for_good("behind", stall * 2).await
+}
+
+/// A gateway accepts nobody until it has reached the cluster.
+async fn time_out_in_a_listeners_queue(script: &Script) -> Result<(), String> {
+    let (world, machine) = (&script.cluster.world, script.cluster.new_machine());
+    let cut = world.dice.millis(500..=1000);
+    for node in [&script.owner, &script.front] {
+        world.network.cut(world, machine, node.machine, cut);
+    }
+    let gateway = script.cluster.start_gateway(machine);
+    sleep(TIME_OUT / 2).await;
+    send_and_close(&gateway, Client::GATEWAY_PORT, &["SET key old\r\n"], TIME_OUT).await?;
+    script.write_for_good("queued", cut * 2).await
+}
+
+/// The sender stands for a proxy whose client has gone, and which holds more than the front's socket takes.
+async fn hang_up_behind_a_backlog(script: &Script) -> Result<(), String> {
+    const PADDING_BYTES: usize = 40_000;
+    let (world, front) = (&script.cluster.world, &script.front);
+    script.insist(front, "SET key first").await?;
+    let padding = "x".repeat(PADDING_BYTES);
+    let write = format!("*3\r\n$4\r\nSREM\r\n$3\r\nset\r\n${PADDING_BYTES}\r\n{padding}\r\nSET key old\r\n");
+    let mut pipeline = vec![&write[..]; 20 + 2 * world.network.weather.window_bytes / PADDING_BYTES];
+    pipeline.insert(0, "GET key\r\nTIME\r\n");
+    world.network.stall_connections(world, front.machine, script.owner.machine, TIME_OUT * 2);
+    let write_again = async {
+        sleep(TIME_OUT).await;
+        script.write_for_good("hidden", TIME_OUT * 10).await
+    };
+    let sending = send_and_close(front, Client::ANY_KEY_PORT, &pipeline, Duration::from_millis(3));
+    let (sent, kept) = join(sending, write_again).await;
+    sent.and(kept)
+}
+
+/// Pauses after each of the `pieces`.
+async fn send_and_close(front: &Process, port: &str, pieces: &[&str], pause: Duration) -> Result<(), String> {
+    let stream = Stream::connect(&format!("{}{port}", front.machine.ip())).map_err(|it| it.to_string())?;
+    for piece in pieces {
+        stream.write_all(piece.as_bytes()).await.map_err(|error| format!("sending failed: {error}"))?;
+        sleep(pause).await;
     }
     Ok(())
 }

@@ -64,13 +64,13 @@ fn a_write_after_a_silence_waits_for_a_hang_up_that_comes_separately() {
 }
 
 #[test]
-fn a_pipeline_that_was_half_closed_at_once_outlasts_a_stall_of_the_pool() {
+fn no_pipeline_outlasts_a_stall_of_the_pool_once_it_has_been_half_closed() {
     let mut cluster = Cluster::start(1, 1);
     cluster.await_plan();
     let memory = Vec::from_iter(cluster.fleet.ids().filter(|node| !node.is_compute()));
     let pipeline = encode(&Vec::from_iter((0..1500).map(|key| format!("SET {key} 1"))));
-    // A time-out of 200 ms looks like the second if the node was 120 ms late in taking the pipeline.
-    for (hang_up_ms, is_given_up) in [(0, false), (80, true), (250, true)] {
+    // A close looks like the first, and a time-out of 200 ms like the second if the node was 120 ms late.
+    for hang_up_ms in [0, 80, 250] {
         memory.iter().for_each(|&node| cluster.fleet.freeze(node).unwrap());
         let mut wire = cluster.connect(0);
         wire.stream.write_all(&pipeline).unwrap();
@@ -79,7 +79,7 @@ fn a_pipeline_that_was_half_closed_at_once_outlasts_a_stall_of_the_pool() {
         thread::sleep(Duration::from_millis(350 - hang_up_ms));
         memory.iter().for_each(|&node| cluster.fleet.thaw(node).unwrap());
         let applied = (0..1500).map_while(|_| wire.receive().ok()).filter(|reply| *reply == ok()).count();
-        assert_eq!(applied < 1500, is_given_up, "{applied} were applied");
+        assert!(applied < 1500, "{applied} were applied");
     }
 }
 
