@@ -142,6 +142,7 @@ Read these first, in order.
 | [waiting-and-publishing](waiting-and-publishing.md) | Waiting, publishing, and what else applications need |
 | [a-script-waits-for-its-messages](a-script-waits-for-its-messages.md) | Why a script's reply waits for its messages |
 | [sharded-subscriptions](sharded-subscriptions.md) | Where a cluster client's sharded subscription lives |
+| [giving-up](giving-up.md) | One rule decides whether a write's client has given up |
 | [users](users.md) | Users and their rights |
 | [bullmq-rate](bullmq-rate.md) | Why BullMQ is slower than on Valkey |
 

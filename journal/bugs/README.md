@@ -14,6 +14,7 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B408](B408-repair-refuses-puts.md) | A small pool within the sizing rule answers `OOM` during a repair | Not reached |
 | [B457](B457-stores-pass-the-budget.md) | Commands that store 100,000 long members pass the budget | Not reached |
 | [B458](B458-counting-scripts-use-up-interpreters.md) | Scripts that use `PUBLISH`'s result are slow, and use up the interpreters | Caused by B421's fix, which stays because that bug was worse |
+| [B508](B508-scan-repeats-after-restarts.md) | After a rolling restart, a cluster client's scan repeats every key | Ending the repeats loses keys for clients with older maps |
 
 ## Partly fixed
 
@@ -221,7 +222,11 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B492](B492-accepted-loss-forgets-databases.md) | After an accepted loss, `DBSIZE` counts other databases' keys |
 | [B493](B493-unsubscribe-hides-a-gap.md) | `UNSUBSCRIBE` is confirmed without an earlier message |
 | [B494](B494-test-hangs-up-too-late.md) | A test of late writes fails in its set-up now and then |
+| [B495](B495-write-behind-a-slow-command-lands-late.md) | A write behind a slow command undid a later one (also B503) |
 | [B500](B500-limit-replaces-saved-reply.md) | An error for a limit replaced a saved pop's reply (also B501; B511 is the rest of B456) |
+| [B502](B502-write-from-the-listeners-queue-lands-late.md) | A write that timed out in the listener's queue undid a later one |
+| [B504](B504-detained-write-lands-late.md) | A detained write undid a later one on the any-key port |
+| [B505](B470-busy-woken-node-misses-a-hang-up.md) | B470 at a gateway |
 | [B506](B506-export-to-older-cluster.md) | A paused export loads a library into an older cluster |
 | [B507](B507-tagged-scan-finds-nothing.md) | A scan for one hash tag found nothing at its slot's owner |
 | [B509](B509-added-node-takes-callers-zone.md) | `add-memory` took its caller's zone |

@@ -86,6 +86,7 @@ const SABOTAGES: &[&str] = &[
     "S135.gap",
     "S155",
     "S97",
+    "S156",
     "S63.given_up",
     "S46",
     "S89",
