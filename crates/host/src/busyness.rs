@@ -4,11 +4,10 @@
 //! save is mostly system calls. So this counts the time in turns, less the calls that batching would have saved: those
 //! that move little, on a socket that has only just had one. See journal/busyness.md.
 
-use std::cell::RefCell;
 use std::io;
 use std::time::Duration;
 
-use crate::{Instant, SocketId, latest_reading};
+use crate::{Instant, SocketId};
 
 /// A saturated thread gets round to each socket no more often than this.
 const BATCH_PERIOD: Duration = Duration::from_millis(1);
@@ -19,9 +18,12 @@ const CALLS_PER_SAMPLE: u32 = 16;
 const LONGEST_CALL: Duration = Duration::from_micros(100);
 /// A new sample's weight in the usual cost is one in this.
 const SMOOTHING: u32 = 16;
+/// A thread that keeps up has short turns, which leave no work over. It is never idle either, because smaller batches cost
+/// more, so its CPU time does not show how much more it could do.
+const LONG_TURN: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy)]
-pub(crate) enum Direction {
+pub enum Direction {
     Read,
     Write,
 }
@@ -34,44 +36,27 @@ struct Calls {
     usual_cost: Duration,
 }
 
+/// One thread's account, which its host keeps.
 #[derive(Default)]
-struct Account {
-    busy: Duration,
+pub struct Busyness {
+    pub busy: Duration,
+    pub behind: Duration,
     avoidable_in_turn: Duration,
     calls: [Calls; 2],
 }
 
-thread_local! {
-    static ACCOUNT: RefCell<Account> = RefCell::default();
-}
-
-/// How long this thread has been busy, so far. Always zero on a simulated host.
-pub fn time_busy() -> Duration {
-    ACCOUNT.with_borrow(|account| account.busy)
-}
-
-pub(crate) fn note_turn(length: Duration) {
-    ACCOUNT.with_borrow_mut(|account| account.end_turn(length));
-}
-
-/// Makes a `call` that returns how many bytes it moved.
-#[inline]
-pub(crate) fn note_call(
-    socket: SocketId,
-    direction: Direction,
-    now: impl Fn() -> Instant,
-    call: impl FnOnce() -> io::Result<usize>,
-) -> io::Result<usize> {
-    ACCOUNT.with_borrow_mut(|account| account.call(socket, direction, latest_reading(), now, call))
-}
-
-impl Account {
-    fn end_turn(&mut self, length: Duration) {
+impl Busyness {
+    /// After the turn, the thread let others have its core for `yielded`.
+    pub fn end_turn(&mut self, length: Duration, yielded: Duration, has_work_left: bool) {
         self.busy += length.saturating_sub(std::mem::take(&mut self.avoidable_in_turn));
+        if has_work_left || length > LONG_TURN {
+            self.behind += length + yielded;
+        }
     }
 
+    /// Makes a `call` that returns how many bytes it moved. `lately` is a reading from this turn.
     #[inline]
-    fn call(
+    pub fn call(
         &mut self,
         socket: SocketId,
         direction: Direction,
@@ -111,7 +96,7 @@ mod tests {
 
     /// The share of a second that counts as busy, when requests come evenly and each gets a turn and a call of its own.
     fn busy_share(requests: u32, sockets: usize, bytes: usize) -> f64 {
-        let (mut account, clock) = (Account::default(), Cell::new(Instant(0)));
+        let (mut account, clock) = (Busyness::default(), Cell::new(Instant(0)));
         for request in 0..requests {
             clock.set(Instant(0) + Duration::from_secs(1) * request / requests);
             let call = || {
@@ -121,7 +106,7 @@ mod tests {
             account
                 .call(request as usize % sockets, Direction::Write, clock.get(), || clock.get(), call)
                 .unwrap();
-            account.end_turn(CALL + WORK);
+            account.end_turn(CALL + WORK, Duration::ZERO, false);
         }
         account.busy.as_secs_f64()
     }

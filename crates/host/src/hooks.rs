@@ -7,12 +7,32 @@
 /// features.
 pub const ENABLED: bool = cfg!(all(feature = "simulation", debug_assertions));
 
+/// What takes a processor's time, besides turns, system calls and bytes, which a host sees for itself.
+#[derive(Clone, Copy, Debug)]
+pub enum Work {
+    /// Parsing a client's request, routing it and writing its reply.
+    Request,
+    /// Running a request in its partition, if the cache has all that it needs.
+    Job,
+    /// Looking for a key that the cache lacks.
+    Load,
+    /// Logging and indexing a key's change.
+    Put,
+    /// Merging a changed key into a checkpoint.
+    Merge,
+    /// Copying an entry of the old checkpoint into the new.
+    Entry,
+    /// At either end.
+    Verb,
+}
+
 /// The simulator's side of the hooks.
 pub trait Observer {
     fn probe(&self, name: &'static str);
     fn provoke(&self, name: &'static str) -> bool;
     fn sabotaged(&self, rule: &'static str) -> bool;
     fn is_near_limit(&self, counter: &'static str) -> bool;
+    fn spend(&self, _work: Work, _count: usize) {}
 }
 
 #[cfg(feature = "simulation")]
@@ -38,6 +58,15 @@ fn ask(_question: impl FnOnce(&dyn Observer) -> bool) -> bool {
 pub fn probe(name: &'static str) {
     ask(|observer| {
         observer.probe(name);
+        false
+    });
+}
+
+/// Simulated code takes no time, so the simulator's processor is told what the thread has just done.
+#[inline(always)]
+pub fn spend(work: Work, count: usize) {
+    ask(|observer| {
+        observer.spend(work, count);
         false
     });
 }

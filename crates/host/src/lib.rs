@@ -28,11 +28,12 @@ mod waiting;
 use std::io::{self, IoSlice};
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::BytesMut;
 
 pub use address::{host_and_port, is_path};
-pub use busyness::time_busy;
+pub use busyness::{Busyness, Direction};
 pub use carousel::Carousel;
 pub use chores::Chores;
 pub use clock::{Instant, latest_reading, machine, next_tick, now, sleep, sleep_until, timeout, wall_ms};
@@ -47,7 +48,7 @@ pub use reloaded::Reloaded;
 pub use runtime::{Runtime, end_of_turn, give_way, next_turn, spawn, turn};
 pub use signal::Signal;
 pub use time_slice::TimeSlice;
-pub use waiting::{is_taking_it_easy, take_it_easy, time_behind};
+pub use waiting::{is_taking_it_easy, take_it_easy};
 
 /// What a TLS port answers, in the clear, to a client that does not use TLS. To Redis clients it is an error reply.
 pub const TLS_REQUIRED: &str = "-ERR TLS is required on this port\r\n";
@@ -76,9 +77,11 @@ pub trait Host {
     fn now(&self) -> Instant;
     fn wall_ms(&self) -> u64;
     /// How long this thread has had a core, so far.
-    fn time_running(&self) -> std::time::Duration {
-        Default::default()
-    }
+    fn time_running(&self) -> Duration;
+    /// How long it has been [busy](Busyness), so far.
+    fn time_busy(&self) -> Duration;
+    /// How long it has spent behind with its work, so far.
+    fn time_behind(&self) -> Duration;
     /// The same for all processes that share a kernel, and so a wall clock.
     fn machine(&self) -> u128;
     /// Bits that no client can predict.
@@ -126,8 +129,16 @@ pub fn room() -> Room {
     runtime::with(|core| core.host.room())
 }
 
-pub fn time_running() -> std::time::Duration {
+pub fn time_running() -> Duration {
     runtime::with(|core| core.host.time_running())
+}
+
+pub fn time_busy() -> Duration {
+    runtime::with(|core| core.host.time_busy())
+}
+
+pub fn time_behind() -> Duration {
+    runtime::with(|core| core.host.time_behind())
 }
 
 pub fn random() -> u128 {

@@ -23,10 +23,12 @@ use slab::Slab;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 pub use self::long_turns::turn_overrun;
-use crate::busyness::{Direction, note_call};
 use crate::descriptors::{self, Counted};
 use crate::waiting::Waiter;
-use crate::{Ends, Event, Host, Instant, Room, Runtime, SocketId, WakeHandle, names};
+use crate::{
+    Busyness, Direction, Ends, Event, Host, Instant, Room, Runtime, SocketId, WakeHandle, latest_reading,
+    names,
+};
 
 const WAKE_HANDLE: Token = Token(usize::MAX);
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(300);
@@ -56,7 +58,8 @@ pub fn block_on_layer<L: Layer + 'static, T: 'static>(
     let wake_handle = Arc::new(mio::Waker::new(poll.registry(), WAKE_HANDLE)?);
     let _poll_and_wake_handle = [Counted::own(), Counted::own()];
     let lookups = Arc::new(Lookups { have_news: AtomicBool::new(false), wake_handle: wake_handle.clone() });
-    let host = Rc::new(Os { poll, wake_handle, lookups, sockets: RefCell::default() });
+    let host =
+        Rc::new(Os { poll, wake_handle, lookups, sockets: RefCell::default(), busyness: RefCell::default() });
     let layer = wrap(host.clone());
     let runtime = Runtime::new(layer.clone());
     let output = Rc::new(RefCell::new(None));
@@ -75,7 +78,8 @@ pub fn block_on_layer<L: Layer + 'static, T: 'static>(
         // Room for every socket and the wake handle. Otherwise a heartbeat's reply could wait for many turns
         // behind the events of clients.
         ready.reserve(host.sockets.borrow().len() + 1);
-        waiter.wait(host.poll.registry().as_fd(), &mut ready, due, runtime.has_work_left(), || host.now())?;
+        let (poll, has_work_left) = (host.poll.registry().as_fd(), runtime.has_work_left());
+        waiter.wait(poll, &mut ready, due, has_work_left, &host.busyness, || host.now())?;
     }
 }
 
@@ -100,6 +104,7 @@ pub struct Os {
     wake_handle: Arc<mio::Waker>,
     lookups: Arc<Lookups>,
     sockets: RefCell<Slab<Endpoint>>,
+    busyness: RefCell<Busyness>,
 }
 
 enum Endpoint {
@@ -236,6 +241,14 @@ impl Host for Os {
         clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it counts from zero")
     }
 
+    fn time_busy(&self) -> Duration {
+        self.busyness.borrow().busy
+    }
+
+    fn time_behind(&self) -> Duration {
+        self.busyness.borrow().behind
+    }
+
     fn wall_ms(&self) -> u64 {
         UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
     }
@@ -285,7 +298,8 @@ impl Host for Os {
     fn read(&self, id: SocketId, buffer: &mut BytesMut) -> io::Result<usize> {
         let socket = self.socket(id)?;
         let receive = || Ok(recv(&*socket, buffer.spare_capacity_mut(), RecvFlags::empty())?.1);
-        let count = note_call(id, Direction::Read, || self.now(), receive)?;
+        let count =
+            self.busyness.borrow_mut().call(id, Direction::Read, latest_reading(), || self.now(), receive)?;
         // SAFETY: the kernel has initialised the first `count` bytes of the spare capacity.
         unsafe { buffer.set_len(buffer.len() + count) };
         Ok(count)
@@ -297,7 +311,7 @@ impl Host for Os {
             [piece] => Ok(send(&*socket, piece, SendFlags::empty())?),
             _ => socket.send_vectored(pieces),
         };
-        note_call(id, Direction::Write, || self.now(), call)
+        self.busyness.borrow_mut().call(id, Direction::Write, latest_reading(), || self.now(), call)
     }
 
     fn close(&self, socket: SocketId) {

@@ -8,7 +8,7 @@
 //! A busy thread always finds events, and the kernel would let it keep a shared core for milliseconds. So one
 //! that polls gives way to any other thread after every turn.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use std::time::Duration;
 use rustix::event::epoll;
 use rustix::time::Timespec;
 
-use crate::{Instant, latest_reading};
+use crate::{Busyness, Instant, latest_reading};
 
 /// The longest that a thread polls, and the longest wait that counts as short.
 const BRIEF: Duration = Duration::from_micros(250);
@@ -25,9 +25,6 @@ const LONGEST_TURN: Duration = Duration::from_millis(2);
 /// One short wait earns one point and one long wait costs this many; a thread polls while it has half the most.
 const LONG_WAIT_PENALTY: u32 = 4;
 const MOST_POINTS: u32 = 64;
-/// A thread that keeps up has short turns, which leave no work over. It is never idle either, because smaller batches cost
-/// more, so its CPU time does not show how much more it could do.
-const LONG_TURN: Duration = Duration::from_micros(500);
 /// Several of a worker's ticks.
 const EASE: Duration = Duration::from_millis(2);
 /// The share of its time that a thread works is of about this long.
@@ -36,12 +33,6 @@ const RECENT: Duration = Duration::from_millis(20);
 thread_local! {
     static EASY_UNTIL: Cell<Instant> = const { Cell::new(Instant(0)) };
     static IS_MOSTLY_IDLE: Cell<bool> = const { Cell::new(false) };
-    static TIME_BEHIND: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-}
-
-/// How long this thread has spent behind with its work, so far. Always zero on a simulated host.
-pub fn time_behind() -> Duration {
-    TIME_BEHIND.get()
 }
 
 /// Says that this thread's work is being delayed on purpose, so that for a moment it need not poll.
@@ -86,11 +77,11 @@ impl Waiter {
         ready: &mut Vec<epoll::Event>,
         due: Option<Instant>,
         has_work_left: bool,
+        busyness: &RefCell<Busyness>,
         now: impl Fn() -> Instant,
     ) -> io::Result<()> {
         let mut began = now();
         let turn = self.woke_at.map_or(Duration::ZERO, |then| began - then);
-        crate::busyness::note_turn(turn);
         let ended = began;
         if self.is_busy() {
             std::thread::yield_now();
@@ -99,9 +90,7 @@ impl Waiter {
                 self.points = 0;
             }
         }
-        if has_work_left || turn > LONG_TURN {
-            TIME_BEHIND.set(TIME_BEHIND.get() + turn + (began - ended));
-        }
+        busyness.borrow_mut().end_turn(turn, began - ended, has_work_left);
         loop {
             let moment = now();
             let polls = self.is_busy() && moment - began < BRIEF;
@@ -126,7 +115,7 @@ impl Waiter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{next_turn, os};
+    use crate::{next_turn, os, time_behind};
 
     #[test]
     fn only_a_thread_that_mostly_waits_stops_polling_when_it_may() {

@@ -135,6 +135,7 @@ impl<O: Operation> Ownership<O> {
             return false;
         }
         let batch = std::mem::replace(&mut queues.staged, std::mem::take(&mut queues.flying.spare));
+        hooks::spend(hooks::Work::Put, batch.writes.len());
         count(&self.pool_work, WORK_OF_A_WRITE * batch.writes.len());
         let (sent_jobs, sheets) = (batch.jobs.len(), batch.writes.len() - other_writes);
         queues.flying.batches.push_back(Flying { batch, sent_jobs, sheets, has_puts, has_followed: false });

@@ -238,6 +238,7 @@ impl<O: Operation> Ownership<O> {
 
     #[inline]
     pub fn count_load(&self) {
+        hooks::spend(hooks::Work::Load, 1);
         count(&self.pool_work, WORK_OF_A_LOAD);
     }
 

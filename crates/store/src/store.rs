@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 
 use rustc_hash::FxHashMap;
 use tenure_cache::Policy;
-use tenure_host::{Instant, Signal, TimeSlice, spawn};
+use tenure_host::{Instant, Signal, TimeSlice, hooks, spawn};
 use tenure_partition::{Key, KeyHash, Limits, Site};
 use tenure_pool::{Leases, PartitionId, Pool};
 
@@ -156,6 +156,7 @@ impl<O: Operation> Store<O> {
     #[inline(always)]
     pub(crate) fn submit_work(&self, partition: PartitionId, work: Work<O>) {
         let Some(ownership) = self.ownership(partition) else { return work.finish(Outcome::NotOwner) };
+        hooks::spend(hooks::Work::Job, 1);
         count(&ownership.requests, 1);
         count(&self.0.submissions, 1);
         let shared = &*self.0.shared;

@@ -203,6 +203,14 @@ impl Host for Layer {
         self.os.time_running()
     }
 
+    fn time_busy(&self) -> std::time::Duration {
+        self.os.time_busy()
+    }
+
+    fn time_behind(&self) -> std::time::Duration {
+        self.os.time_behind()
+    }
+
     fn wall_ms(&self) -> u64 {
         self.os.wall_ms()
     }

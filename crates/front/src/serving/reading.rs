@@ -136,6 +136,7 @@ fn take_requests(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &Ti
                 Err(error) => commands::reject_malformed(front, connection, error),
             }
         }
+        hooks::spend(hooks::Work::Request, gets.max(1));
         front.counters.commands.add_bytes(gets.max(1));
         pacing::end_request(connection);
         taken += gets.max(1);

@@ -156,6 +156,7 @@ impl Requests<'_> {
                 break Pause::Turn;
             }
             lookahead.step();
+            hooks::spend(hooks::Work::Verb, 1);
             self.replies.owe();
             match verb {
                 Verb::Read => self.read(&request),

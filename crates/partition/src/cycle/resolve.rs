@@ -117,11 +117,13 @@ impl Partition {
                 for group in groups {
                     merge.add(group, &mut heads);
                 }
+                hooks::spend(hooks::Work::Merge, groups.len());
                 if time_slice.is_over() {
                     next_turn().await;
                 }
             }
             merge.copy_old_until(merge.old.len());
+            hooks::spend(hooks::Work::Entry, merge.old.len());
             after_each(&mut merge.draft);
             if end == pages.len() {
                 return Ok(merge.draft);

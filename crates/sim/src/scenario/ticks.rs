@@ -91,14 +91,7 @@ fn measure(members: usize, round_trip: Duration, load: Load) -> (f64, f64) {
     (setup.members, setup.compute_nodes, setup.member_bytes) = (members, 0, 4 << 20);
     (setup.pool.partitions, setup.pool.member_limit) = (Some(PARTITIONS.into()), 32);
     setup.journal_bytes = 4 << 20;
-    let weather = Weather {
-        latency_ns: round_trip.as_nanos() as u64 / 2,
-        wake_ns: 2000,
-        window_bytes: 1 << 20,
-        split_odds: usize::MAX,
-        spike_odds: usize::MAX,
-    };
-    let world = World::new(dice, Hooks::default(), weather, false);
+    let world = World::new(dice, Hooks::default(), Weather::steady(round_trip / 2), false);
     let cluster = Cluster::new(Rc::new(Workload::new(world.clone(), Vec::new(), 2)), setup);
     let outcome = Rc::new(Cell::default());
     let reported = outcome.clone();

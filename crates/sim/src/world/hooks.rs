@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use tenure_host::hooks::Observer;
+use tenure_host::hooks::{Observer, Work};
 
 use super::{Step, World};
 use crate::hook_names::is_milestone;
@@ -67,6 +67,10 @@ impl Observer for Watcher {
 
     fn sabotaged(&self, rule: &'static str) -> bool {
         self.0.hooks.sabotage.as_deref().is_some_and(|rules| rules.split('+').any(|broken| broken == rule))
+    }
+
+    fn spend(&self, work: Work, count: usize) {
+        self.0.running.borrow().last().inspect(|thread| thread.processor.spend(work, count));
     }
 
     /// These counts pass 32 bits unnoticed, so every run can take them there.

@@ -8,6 +8,7 @@ mod health;
 mod hooks;
 mod network;
 mod process;
+mod processor;
 mod trace;
 mod trap;
 
@@ -23,6 +24,7 @@ pub use disk::{Drive, Mounted, Platters};
 pub use hooks::{Hooks, RIVALS};
 pub use network::{BadLink, Network, Weather};
 pub use process::{Clock, Death, MachineId, Process};
+pub use processor::Costs;
 pub use trap::{Effect, Step, Trap};
 
 use crate::dice::Dice;
@@ -141,6 +143,11 @@ impl World {
 
     fn is_running_thread_alive(&self) -> bool {
         self.running.borrow().last().is_some_and(|thread| thread.process.is_alive())
+    }
+
+    /// True time for the running thread, which is ahead by the work that it has done in this turn.
+    fn own_time(&self) -> u64 {
+        self.now.get() + self.running.borrow().last().map_or(0, |thread| thread.processor.spent_in_turn())
     }
 
     fn schedule(&self, time: u64, due: Due) {

@@ -37,6 +37,19 @@ pub struct Weather {
     pub spike_odds: usize,
 }
 
+impl Weather {
+    /// Nothing is split or late.
+    pub fn steady(latency: Duration) -> Weather {
+        Weather {
+            latency_ns: latency.as_nanos() as u64,
+            wake_ns: 2000,
+            window_bytes: 1 << 20,
+            split_odds: usize::MAX,
+            spike_odds: usize::MAX,
+        }
+    }
+}
+
 /// A link that loses every packet, both ways, during each of its outages, and some at other times.
 pub struct BadLink {
     pub outages: Vec<Range<Duration>>,
@@ -357,7 +370,7 @@ impl State {
         let latency = if spikes { world.dice.magnitude(latency_ns..=LONGEST_SPIKE_NS) } else { latency_ns };
         let pipe = &mut self.pipes[id];
         let distance: u64 = [pipe.from, pipe.to].iter().filter_map(|end| self.distances.get(end)).sum();
-        let time = world.now.get() + distance + world.dice.between(latency / 2..=latency);
+        let time = world.own_time() + distance + world.dice.between(latency / 2..=latency);
         if let Some(link) = self.bad_links.get(&(pipe.from.min(pipe.to), pipe.from.max(pipe.to)))
             && pipe.held_until <= world.now.get()
         {

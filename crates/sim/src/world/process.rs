@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use slab::Slab;
-use tenure_host::{Event, Host, Instant, Runtime, SocketId, WakeHandle};
+use tenure_host::{Direction, Event, Host, Instant, Runtime, SocketId, WakeHandle, sleep};
 
 use super::network::{Endpoint, PipeId};
-use super::{Due, Step, World};
+use super::processor::{Costs, Processor};
+use super::{Due, Step, WALL_ORIGIN_MS, World};
 
 pub type ThreadId = usize;
 const MILLION: i128 = 1_000_000;
@@ -102,6 +103,7 @@ impl Process {
             next_turn: Cell::new(u64::MAX),
             frozen_until: Cell::new(0),
             exited: Cell::new(false),
+            processor: Processor::default(),
         });
         let bell = Arc::new(Bell { thread: id, rung: world.doorbells.clone() });
         let runtime = Runtime::new(Rc::new(Machine { world: world.clone(), thread: thread.clone(), bell }));
@@ -114,7 +116,32 @@ impl Process {
 
     pub fn freeze(&self, world: &World, span: Duration) {
         world.health.harm(self.machine, world.now() + span);
+        self.pause(world, span);
+    }
+
+    fn pause(&self, world: &World, span: Duration) {
         self.threads.borrow().iter().for_each(|&id| world.thread(id).freeze(world, span));
+    }
+
+    /// For the threads that it has now.
+    pub fn set_costs(&self, world: &World, costs: Costs) {
+        self.threads.borrow().iter().for_each(|&id| world.thread(id).processor.costs.set(costs));
+    }
+
+    /// Of all its threads.
+    pub fn time_running(&self, world: &World) -> Duration {
+        self.threads.borrow().iter().map(|&id| world.thread(id).processor.time_running()).sum()
+    }
+
+    /// Until it dies, stops it for `percent` of its time, in spells of about `spell`, as a crowded host does. That is no
+    /// fault of its own, and excuses no takeover.
+    pub async fn withhold_processor(&self, world: &World, percent: u32, spell: Duration) {
+        let about = |mean: Duration| mean * world.dice.between(50..=150) as u32 / 100;
+        while self.is_alive() && percent > 0 {
+            let span = about(spell);
+            self.pause(world, span);
+            sleep(span + about(spell * (100 - percent) / percent)).await;
+        }
     }
 
     /// In a compute node, that is the one that plans.
@@ -174,6 +201,7 @@ pub struct Thread {
     next_turn: Cell<u64>,
     frozen_until: Cell<u64>,
     pub exited: Cell<bool>,
+    pub processor: Processor,
 }
 
 impl Thread {
@@ -184,7 +212,7 @@ impl Thread {
 
     /// Asks for a turn at `time`, plus the scheduler's whim.
     fn turn_by(&self, world: &World, time: u64) {
-        let earliest = time.max(world.now.get()).max(self.frozen_until.get());
+        let earliest = time.max(world.now.get()).max(self.frozen_until.get()).max(self.processor.free_at());
         let time = earliest.saturating_add(world.dice.between(1000..=world.network.weather.wake_ns));
         if time < self.next_turn.get() {
             self.next_turn.set(time);
@@ -193,7 +221,12 @@ impl Thread {
     }
 
     pub fn freeze(&self, world: &World, span: Duration) {
-        self.frozen_until.set(self.frozen_until.get().max(world.now.get() + span.as_nanos() as u64));
+        if !self.is_frozen(world) {
+            self.processor.note_pause(world.now.get(), span);
+        }
+        // Work that is under way is not done meanwhile.
+        let until = world.now.get().max(self.processor.free_at()) + span.as_nanos() as u64;
+        self.frozen_until.set(self.frozen_until.get().max(until));
         self.next_turn.set(u64::MAX);
         self.turn_by(world, 0);
     }
@@ -215,7 +248,9 @@ impl Thread {
         self.next_turn.set(u64::MAX);
         let Some(runtime) = self.runtime.take() else { return };
         if self.process.is_alive() {
+            let began = self.process.clock.reading(world.now.get());
             let due = self.enter(world, || runtime.turn(self.events.take())).flatten();
+            self.processor.end_turn(world.now.get(), due == Some(began));
             if !self.events.borrow().is_empty() {
                 self.turn_by(world, 0);
             } else if let Some(due) = due {
@@ -262,6 +297,10 @@ struct Machine {
 }
 
 impl Machine {
+    fn own_time(&self) -> u64 {
+        self.world.now.get() + self.thread.processor.spent_in_turn()
+    }
+
     fn socket(&self, id: SocketId) -> io::Result<Socket> {
         match self.thread.process.is_alive() {
             true => Ok(self.thread.sockets.borrow()[id].clone()),
@@ -286,13 +325,26 @@ impl Machine {
 
 impl Host for Machine {
     fn now(&self) -> Instant {
-        let reading = self.thread.process.clock.reading(self.world.now.get());
+        let reading = self.thread.process.clock.reading(self.own_time());
         self.world.step(Step::Clock);
         reading
     }
 
     fn wall_ms(&self) -> u64 {
-        self.world.wall_ms().saturating_add_signed(self.thread.process.clock.wall_skew_ms.get())
+        let true_ms = WALL_ORIGIN_MS + self.own_time() / 1_000_000;
+        true_ms.saturating_add_signed(self.thread.process.clock.wall_skew_ms.get())
+    }
+
+    fn time_running(&self) -> Duration {
+        self.thread.processor.time_running()
+    }
+
+    fn time_busy(&self) -> Duration {
+        self.thread.processor.busyness.borrow().busy
+    }
+
+    fn time_behind(&self) -> Duration {
+        self.thread.processor.busyness.borrow().behind
     }
 
     fn machine(&self) -> u128 {
@@ -332,7 +384,8 @@ impl Host for Machine {
 
     fn read(&self, socket: SocketId, buffer: &mut BytesMut) -> io::Result<usize> {
         self.world.step(Step::Receive);
-        self.world.network.read(&self.world, self.pipe(socket)?, buffer)
+        let read = || self.world.network.read(&self.world, self.pipe(socket)?, buffer);
+        self.thread.processor.call(socket, Direction::Read, self.world.now.get(), read)
     }
 
     fn write(&self, socket: SocketId, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
@@ -340,7 +393,8 @@ impl Host for Machine {
         pieces.iter().for_each(|piece| bytes.extend_from_slice(piece));
         let steps = if world.is_armed() { world.network.steps_in(&bytes) } else { Vec::new() };
         let effect = steps.into_iter().find_map(|step| world.step(step));
-        world.network.write(world, self.pipe(socket)?, bytes.freeze(), effect)
+        let write = || world.network.write(world, self.pipe(socket)?, bytes.freeze(), effect);
+        self.thread.processor.call(socket, Direction::Write, world.now.get(), write)
     }
 
     fn close(&self, id: SocketId) {

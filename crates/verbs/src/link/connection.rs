@@ -186,6 +186,7 @@ impl Connection {
         self.window.note_asked(read_bytes);
         self.outbox_has_reads.update(|has| has || read_bytes > 0);
         self.unanswered.update(|count| count + 1);
+        hooks::spend(hooks::Work::Verb, 1);
         self.traffic.verbs.update(|count| count + 1);
         let mut outbox = self.outbox.borrow_mut();
         if outbox.is_empty() {
