@@ -26,6 +26,11 @@ impl Dice {
         self.between(0..=bound as u64 - 1) as usize
     }
 
+    /// Over 0, and at most 1.
+    pub fn fraction(&self) -> f64 {
+        1.0 - self.0.borrow_mut().random::<f64>()
+    }
+
     pub fn one_in(&self, odds: usize) -> bool {
         self.below(odds) == 0
     }

@@ -11,4 +11,4 @@ mod workload;
 mod world;
 
 pub use campaign::run_seeds;
-pub use scenario::{Recipe, Report, Run, with_cover};
+pub use scenario::{Evening, EveningReport, Phase, Recipe, Report, Run, with_cover};

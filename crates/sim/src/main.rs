@@ -8,7 +8,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use tenure_sim::{Recipe, Report, Run, hook_names, run_seeds, with_cover};
+use tenure_sim::{Evening, EveningReport, Phase, Recipe, Report, Run, hook_names, run_seeds, with_cover};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -42,6 +42,18 @@ enum Command {
         /// Breaks this safety rule, or several joined by `+`
         #[arg(long)]
         sabotage: Option<String>,
+    },
+    /// Takes a loaded fleet from 4 nodes to 16 and back through faults, and counts moves, late requests and pool bytes
+    #[command(mut_arg("count", |count| count.default_value("1")))]
+    #[group(skip)]
+    Evening {
+        #[command(flatten)]
+        seeds: Seeds,
+        #[command(flatten)]
+        evening: Evening,
+        /// Prints the nodes' logs too
+        #[arg(long)]
+        trace: bool,
     },
     /// Breaks each safety rule in turn, and looks for a seed that notices
     #[command(mut_arg("count", |count| count.default_value("10000")))]
@@ -94,6 +106,7 @@ fn main() -> io::Result<ExitCode> {
     }
     let passed = match Command::parse() {
         Command::Run { seeds, recipe, pool } => campaign(&seeds, recipe, pool.copies)?,
+        Command::Evening { seeds, evening, trace } => evenings(&seeds, evening, trace),
         Command::Sabotage { seeds, rules } => sabotage(&seeds, rules)?,
         Command::Replay { seed, recipe, pool: Pool { copies }, sabotage } => {
             let usual = sabotage.as_deref().map_or(Run::new(seed), |rule| Run::exposing(seed, rule));
@@ -167,6 +180,30 @@ fn campaign(seeds: &Seeds, recipe: Option<Recipe>, copies: Option<u32>) -> io::R
         reached.len()
     );
     Ok(failures == 0)
+}
+
+fn evenings(seeds: &Seeds, evening: Evening, trace: bool) -> bool {
+    let (mut all_passed, mut moves) = (true, Vec::<(&str, u64, u64)>::new());
+    let run = |seed| evening.simulate(seed, trace);
+    seeds.run(run, |EveningReport { seed, verdict, phases, takeovers_from_the_healthy }| {
+        let outcome = verdict.as_ref().err().map_or("every answer was right", String::as_str);
+        println!("seed {seed}: {outcome}; {takeovers_from_the_healthy} takeovers from healthy owners");
+        println!("{}", Phase::HEADINGS);
+        for (index, phase) in phases.iter().enumerate() {
+            println!("{phase}");
+            moves.extend((index == moves.len()).then_some((phase.name, 0, 0)));
+            moves[index].1 += phase.moves;
+            moves[index].2 += phase.necessary_moves;
+        }
+        all_passed &= verdict.is_ok();
+        ControlFlow::Continue(())
+    });
+    for (name, moves, necessary) in moves {
+        let ratio =
+            (necessary > 0).then(|| format!(", {:.2} times those needed", moves as f64 / necessary as f64));
+        println!("{name}: {moves} moves in all{}", ratio.unwrap_or_default());
+    }
+    all_passed
 }
 
 fn sabotage(seeds: &Seeds, mut rules: Vec<String>) -> io::Result<bool> {

@@ -12,13 +12,13 @@ use tenure_verbs::Secrets;
 
 use super::bad_node::Ailment;
 use super::drills::Cues;
+use super::evening::{Phase, zone_of};
 use super::setup::{Setup, Theme};
 use crate::workload::{Client, Workload};
 use crate::world::{Clock, Death, Drive, MachineId, Mounted, Platters, Process, World};
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(10);
 const MOST_DRIFT_PPM: i64 = 20_000;
-const MOST_COMPUTE_NODES: usize = 6;
 
 pub struct MemoryNode {
     pub machine: MachineId,
@@ -67,6 +67,8 @@ pub struct Cluster {
     pub is_fleet_stopped: Cell<bool>,
     /// Deadlines, and nothing else, may be wrong by this much more.
     pub clocks_stopped: Cell<Duration>,
+    /// Of an evening.
+    pub phases: RefCell<Vec<Phase>>,
     machines: Cell<u16>,
 }
 
@@ -106,6 +108,7 @@ impl Cluster {
             is_declaring: Cell::new(false),
             is_fleet_stopped: Cell::new(false),
             clocks_stopped: Cell::default(),
+            phases: RefCell::default(),
             machines: Cell::new(0),
         })
     }
@@ -218,7 +221,7 @@ impl Cluster {
     }
 
     pub fn start_compute_node(&self, machine: Option<MachineId>) {
-        if self.is_fleet_stopped.get() || self.staying_nodes().len() >= MOST_COMPUTE_NODES {
+        if self.is_fleet_stopped.get() || self.staying_nodes().len() >= self.setup.most_compute_nodes {
             return;
         }
         let process = self.new_process("compute", machine.unwrap_or_else(|| self.new_machine()));
@@ -246,6 +249,7 @@ impl Cluster {
         let address = |port| format!("{}{port}", process.machine.ip());
         let mut config = tenure_compute::Config::new(address(Client::PORT), self.founders());
         config.threads = self.world.dice.between(1..=self.setup.most_threads) as usize;
+        config.zone = matches!(self.setup.theme, Theme::Evening(_)).then(|| zone_of(process.machine).into());
         config.cache_bytes = self.setup.cache_bytes;
         config.store.cache_policy = self.setup.cache_policy;
         config.any_key_listen = Some(address(Client::ANY_KEY_PORT));

@@ -7,6 +7,7 @@ mod cluster;
 mod contest;
 mod damage;
 mod drills;
+mod evening;
 mod faults;
 mod migration;
 mod promises;
@@ -20,6 +21,7 @@ mod ticks;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Arguments;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -31,6 +33,7 @@ use crate::dice::Dice;
 use crate::workload::{Client, Habits, Workload};
 use crate::world::{Clock, Hooks, MachineId, Process, World};
 use cluster::Cluster;
+pub use evening::{Evening, EveningReport, Phase};
 pub use recipe::Recipe;
 use setup::{Setup, Theme};
 
@@ -106,23 +109,8 @@ impl Run<'_> {
         };
         let recipe = self.recipe.unwrap_or(drawn);
         recipe.apply(&mut setup);
-        let (groups, skew_ms) = (setup.draw_groups(&dice), setup.wall_skew_ms);
-        let world = World::new(dice, Hooks::new(self.sabotage, &setup.provoked), setup.weather, self.trace);
-        world.note(format_args!("{recipe:?} {setup:?}"));
-        let workload = Rc::new(Workload::new(world.clone(), groups, copies));
-        let cluster = Cluster::new(workload.clone(), setup);
-        let directed = cluster.clone();
-        Process::new("operator".into(), OPERATOR_MACHINE, Clock::default()).spawn_thread(
-            &world,
-            async move {
-                let verdict = tenure_host::timeout(LONGEST_RUN, directed.direct()).await;
-                directed.world.conclude(verdict.unwrap_or(Err("the run never ended".into())));
-            },
-        );
-        let verdict = world.run();
-        let skew_ms = skew_ms + cluster.clocks_stopped.get().as_millis() as u64;
-        // A run that was cut short has requests outstanding, so its history is incomplete.
-        let verdict = verdict.and_then(|()| workload.check(skew_ms, self.sabotage.is_none()));
+        let (cluster, verdict) = self.play(dice, setup, format_args!("{recipe:?}"));
+        let Cluster { world, workload, .. } = &*cluster;
         Report {
             seed: self.seed,
             recipe,
@@ -137,6 +125,27 @@ impl Run<'_> {
             events: world.events(),
             fingerprint: world.dice.bits(),
         }
+    }
+
+    fn play(self, dice: Dice, setup: Setup, title: Arguments<'_>) -> (Rc<Cluster>, Result<(), String>) {
+        let (groups, skew_ms) = (setup.draw_groups(&dice), setup.wall_skew_ms);
+        let world = World::new(dice, Hooks::new(self.sabotage, &setup.provoked), setup.weather, self.trace);
+        world.note(format_args!("{title} {setup:?}"));
+        let workload = Rc::new(Workload::new(world.clone(), groups, setup.pool.copies));
+        let cluster = Cluster::new(workload.clone(), setup);
+        let directed = cluster.clone();
+        Process::new("operator".into(), OPERATOR_MACHINE, Clock::default()).spawn_thread(
+            &world,
+            async move {
+                let verdict = tenure_host::timeout(LONGEST_RUN, directed.direct()).await;
+                directed.world.conclude(verdict.unwrap_or(Err("the run never ended".into())));
+            },
+        );
+        let verdict = world.run();
+        let skew_ms = skew_ms + cluster.clocks_stopped.get().as_millis() as u64;
+        // A run that was cut short has requests outstanding, so its history is incomplete.
+        let verdict = verdict.and_then(|()| workload.check(skew_ms, self.sabotage.is_none()));
+        (cluster, verdict)
     }
 }
 
@@ -167,6 +176,9 @@ impl Cluster {
         }
         if self.setup.theme == Theme::Contest {
             return self.hold_a_contest().await;
+        }
+        if let Theme::Evening(evening) = self.setup.theme {
+            return self.pass_an_evening(evening).await;
         }
         self.load().await?;
         if self.setup.has_two_copies() {
@@ -234,6 +246,29 @@ impl Cluster {
         self.survives_a_blackout().await?;
         // Every memory node has restarted, so not even S9's stranded frees may remain.
         self.accounts_for_its_space(|space| space.orphaned + space.stranded).await
+    }
+
+    /// Runs `test` in a calm world, on a new pool that has no keys.
+    #[cfg(test)]
+    fn without_compute_nodes(
+        dice: Dice,
+        setup: Setup,
+        test: impl AsyncFnOnce(Rc<Cluster>) + 'static,
+    ) -> Result<(), String> {
+        let world = World::new(dice, Hooks::default(), setup.weather, false);
+        let cluster =
+            Cluster::new(Rc::new(Workload::new(world.clone(), Vec::new(), setup.pool.copies)), setup);
+        cluster.is_fleet_stopped.set(true);
+        Process::new("operator".into(), OPERATOR_MACHINE, Clock::default()).spawn_thread(
+            &world,
+            async move {
+                cluster.world.set_calm(true);
+                cluster.start().await.unwrap();
+                test(cluster.clone()).await;
+                cluster.world.conclude(Ok(()));
+            },
+        );
+        world.run()
     }
 
     async fn start(self: &Rc<Self>) -> Result<(), String> {

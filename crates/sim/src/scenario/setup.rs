@@ -6,6 +6,7 @@ use std::time::Duration;
 use tenure_store::Policy::{self, Adaptive, ShortcutsOnly, ValuesOnly};
 
 use super::drills::Drill;
+use super::evening::Evening;
 use super::faults::{FAULTS, Fault, TWO_COPY_FAULTS};
 use crate::dice::Dice;
 use crate::workload::{Family, Group, STILL_PREFIX};
@@ -54,6 +55,8 @@ pub enum Theme {
     Migrated,
     /// Rival workers in place of the compute nodes and the clients.
     Contest,
+    /// In place of the clients and the faults.
+    Evening(Evening),
 }
 
 #[derive(Clone, Debug)]
@@ -85,6 +88,7 @@ pub struct Setup {
     pub journal_bytes: usize,
     pub disk_latency: Duration,
     pub compute_nodes: usize,
+    pub most_compute_nodes: usize,
     pub most_threads: u64,
     pub cache_bytes: usize,
     pub cache_policy: Policy,
@@ -154,6 +158,7 @@ impl Setup {
             journal_bytes: dice.pick(&[128 << 10, 512 << 10, 4 << 20]),
             disk_latency: Duration::from_micros(dice.magnitude(50..=3000)),
             compute_nodes: dice.between(2..=4) as usize,
+            most_compute_nodes: 6,
             most_threads: dice.pick(&[1, 1, 2, 3]),
             cache_bytes: dice.magnitude(2 << 10..=512 << 10) as usize,
             cache_policy: dice.pick(&[Adaptive, Adaptive, ValuesOnly, ShortcutsOnly, MIXED_CACHE]),
@@ -190,7 +195,9 @@ impl Setup {
         let strings = |tag, longest_value| Group { tag, family: Strings, cells: 1, longest_value };
         let busy = (0..self.busy_groups).map(|index| {
             let tag = format!("{index}.{:x}", dice.bits() as u8);
-            if large.contains(&index) {
+            if let Theme::Evening(_) = self.theme {
+                return strings(tag, 256);
+            } else if large.contains(&index) {
                 return strings(tag, segment_bytes * self.large_segments.min(segment_bytes / 1024));
             }
             let family = dice.pick(&[Strings, Strings, Strings, Strings, Strings, Fields, Counters, Lists]);

@@ -9,12 +9,10 @@ use tenure_host::{Signal, now, random_below, sleep, sleep_until};
 use tenure_pool::{Leases, PartitionId};
 use tenure_store::{Access, Keys, Operation, Options, Outcome, Store};
 
-use super::OPERATOR_MACHINE;
 use super::cluster::Cluster;
 use super::setup::Setup;
 use crate::dice::Dice;
-use crate::workload::Workload;
-use crate::world::{Clock, Hooks, Process, Weather, World};
+use crate::world::Weather;
 
 const PARTITIONS: PartitionId = 32;
 const NEAR: Duration = Duration::from_micros(40);
@@ -88,16 +86,13 @@ async fn offer(store: &Store<Read>, load: Load) -> u32 {
 fn measure(members: usize, round_trip: Duration, load: Load) -> (f64, f64) {
     let dice = Dice::new(1);
     let mut setup = Setup::draw(&dice, 2);
-    (setup.members, setup.compute_nodes, setup.member_bytes) = (members, 0, 4 << 20);
+    (setup.members, setup.member_bytes) = (members, 4 << 20);
     (setup.pool.partitions, setup.pool.member_limit) = (Some(PARTITIONS.into()), 32);
     setup.journal_bytes = 4 << 20;
-    let world = World::new(dice, Hooks::default(), Weather::steady(round_trip / 2), false);
-    let cluster = Cluster::new(Rc::new(Workload::new(world.clone(), Vec::new(), 2)), setup);
+    setup.weather = Weather::steady(round_trip / 2);
     let outcome = Rc::new(Cell::default());
     let reported = outcome.clone();
-    Process::new("worker".into(), OPERATOR_MACHINE, Clock::default()).spawn_thread(&world, async move {
-        cluster.world.set_calm(true);
-        cluster.start().await.unwrap();
+    let played = Cluster::without_compute_nodes(dice, setup, async move |cluster| {
         let pool = cluster.open_pool().await.unwrap();
         let leases = Leases::new(pool.clone());
         leases.set_cell(0);
@@ -110,9 +105,8 @@ fn measure(members: usize, round_trip: Duration, load: Load) -> (f64, f64) {
         let frames = (pool.traffic().round_trips.get() - frames_before) as f64;
         reported.set((frames / f64::from(requests), (holds() - holds_before) as f64 / frames));
         println!("{members} members, {round_trip:?} away, {requests} requests: {:.3?}", reported.get());
-        cluster.world.conclude(Ok(()));
     });
-    world.run().unwrap();
+    played.unwrap();
     outcome.get()
 }
 

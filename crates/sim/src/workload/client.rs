@@ -11,6 +11,7 @@ use futures_util::future::try_join;
 use tenure_host::{Stream, sleep, timeout};
 use tenure_resp::{ReplyParser, Value, key_slot, write_request};
 
+use super::action::Effects;
 use super::history::Operation;
 use super::{Action, Workload};
 
@@ -20,7 +21,7 @@ const REFUSALS: [&str; 5] = ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "OOM", "EXECABO
 const WATCH_REFUSAL: &str = "ERR the watched slot is out of reach";
 /// Sent only to see that they do no harm.
 const UNCHECKED: [&str; 5] = ["DBSIZE", "SCAN 0 COUNT 50", "INFO", "CLUSTER SHARDS", "CLUSTER NODES"];
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug)]
 pub struct Habits {
@@ -69,7 +70,7 @@ pub struct Client {
     workload: Rc<Workload>,
     habits: Habits,
     /// The newest belief first.
-    map: Vec<(RangeInclusive<u16>, String)>,
+    pub(super) map: Vec<(RangeInclusive<u16>, String)>,
     turn: Option<usize>,
     connections: BTreeMap<String, Connection>,
     is_watching: bool,
@@ -220,8 +221,13 @@ impl Client {
                 refused |= self.heed(action, reply);
             }
             let last = own.into_iter().nth(requests.len() - 1);
-            let ended = last.as_ref().filter(|(reply, _)| has_ended(reply)).map(|&(_, at)| at);
-            let (reply, returned) = last.filter(|(reply, _)| !is_unknown(reply)).unzip();
+            workload.record_attempt(
+                action,
+                connection,
+                called,
+                last.as_ref().map(|(reply, at)| (reply, *at)),
+            );
+            let reply = last.map(|(reply, _)| reply).filter(|reply| !is_unknown(reply));
             let text = action.describe(reply.as_ref());
             let group = &workload.groups[action.group];
             let mut keys = (0..group.cells)
@@ -239,17 +245,6 @@ impl Client {
                 _ => {}
             }
             world.note(format_args!("#{connection} {address} since {:.6}: {text}", called.as_secs_f64()));
-            match action.effects(group, reply.as_ref()) {
-                Ok(Some(effects)) => {
-                    let (steps, revealed) = (effects.steps, effects.revealed);
-                    workload.record(
-                        action.group,
-                        Operation { text, steps, revealed, connection, called, returned, ended },
-                    );
-                }
-                Ok(None) => {}
-                Err(problem) => world.fail(problem),
-            }
             answers.extend(reply);
         }
         // A gateway serves what is sent after its refusal has come.
@@ -276,14 +271,12 @@ impl Client {
             let text = action.describe(Some(reply));
             self.workload.world.fail(format_args!("a watching client was invited to resend: {text}"));
         }
-        if let ["MOVED", slot, address] = words[..]
-            && let Ok(slot) = slot.parse()
-        {
+        if let Some((slot, address)) = redirection(&self.last_failure) {
             self.map.insert(0, (slot..=slot, address.to_owned()));
             return self.habits.trusts_only_maps || self.workload.world.dice.one_in(8);
         }
         let is_watch_refusal = self.is_watching && self.last_failure.starts_with(WATCH_REFUSAL);
-        if !REFUSALS.contains(&words[0])
+        if !is_refusal(&self.last_failure)
             && !is_watch_refusal
             && !is_unknown(reply)
             && !self.workload.damaged.get()
@@ -346,11 +339,45 @@ impl Client {
     }
 }
 
+impl Workload {
+    /// `last` is the reply to the action's last request, and when it came.
+    pub(super) fn record_attempt(
+        &self,
+        action: &Action,
+        connection: u64,
+        called: Duration,
+        last: Option<(&Value, Duration)>,
+    ) {
+        let ended = last.filter(|(reply, _)| has_ended(reply)).map(|(_, at)| at);
+        let (reply, returned) = last.filter(|(reply, _)| !is_unknown(reply)).unzip();
+        match action.effects(&self.groups[action.group], reply) {
+            Ok(Some(Effects { steps, revealed })) => {
+                let text = action.describe(reply);
+                self.record(
+                    action.group,
+                    Operation { text, steps, revealed, connection, called, returned, ended },
+                );
+            }
+            Ok(None) => {}
+            Err(problem) => self.world.fail(problem),
+        }
+    }
+}
+
+pub(super) fn redirection(error: &str) -> Option<(u16, &str)> {
+    let (slot, address) = error.strip_prefix("MOVED ")?.split_once(' ')?;
+    Some((slot.parse().ok()?, address))
+}
+
+pub(super) fn is_refusal(error: &str) -> bool {
+    error.split(' ').next().is_some_and(|code| REFUSALS.contains(&code))
+}
+
 fn has_ended(reply: &Value) -> bool {
     is_unknown(reply) && matches!(reply, Value::Error(error) if error.ends_with(b"will not be later"))
 }
 
 /// Unless it [`has_ended`], such a reply says no more than a lost connection would.
-fn is_unknown(reply: &Value) -> bool {
+pub(super) fn is_unknown(reply: &Value) -> bool {
     matches!(reply, Value::Error(error) if error.starts_with(b"UNKNOWN "))
 }

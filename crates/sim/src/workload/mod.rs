@@ -2,6 +2,7 @@
 
 mod action;
 mod client;
+mod crowd;
 mod direct;
 mod history;
 mod journals;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 pub use action::{Action, Family, Group};
 pub use client::{Client, Habits};
+pub use crowd::{Crowd, Fate, Manners, PROMPT};
 pub use journals::{Journals, STILL_PREFIX};
 
 use crate::world::{WALL_ORIGIN_MS, World};

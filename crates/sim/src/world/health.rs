@@ -1,4 +1,4 @@
-//! Counts takeovers from owners that no fault has touched, by reading the nodes' logs.
+//! Counts changes of owner, and takeovers from owners that no fault has touched, by reading the nodes' logs.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -22,6 +22,11 @@ pub struct Health {
     /// Each partition's latest takeover, from anybody.
     taken_at: RefCell<BTreeMap<u64, Duration>>,
     pub takeovers_from_the_healthy: Cell<u64>,
+    /// From anybody, or from nobody.
+    pub takeovers: Cell<u64>,
+    pub handovers: Cell<u64>,
+    /// The machine that last got each partition.
+    pub owners: RefCell<BTreeMap<u64, MachineId>>,
 }
 
 impl Health {
@@ -43,10 +48,16 @@ impl Health {
             .for_each(|(_, end)| *end = now.min(*end));
     }
 
-    pub fn read(&self, event: &tracing::Event<'_>, now: Duration) {
+    pub fn read(&self, event: &tracing::Event<'_>, writer: MachineId, now: Duration) {
         let mut line = Line::default();
         event.record(&mut line);
-        let Line { is_takeover: true, from: Some(machine), is_from_itself, partition } = line else { return };
+        match line.message.as_str() {
+            "received a partition" => self.handovers.update(|count| count + 1),
+            "took over a partition" | "took an unowned partition" => self.takeovers.update(|count| count + 1),
+            _ => return,
+        }
+        self.owners.borrow_mut().insert(line.partition, writer);
+        let Line { from: Some(machine), is_from_itself, partition, .. } = line else { return };
         let harmed_until = self.harmed_until.borrow().get(&machine).copied().max(self.all_harmed_until.get());
         let is_recent = |end: Option<Duration>| end.is_some_and(|end| now.saturating_sub(AFTERMATH) <= end);
         let was_won = is_recent(self.taken_at.borrow_mut().insert(partition, now));
@@ -62,7 +73,7 @@ impl Health {
 
 #[derive(Default)]
 struct Line {
-    is_takeover: bool,
+    message: String,
     from: Option<MachineId>,
     is_from_itself: bool,
     partition: u64,
@@ -82,7 +93,9 @@ impl Visit for Line {
     }
 
     fn record_debug(&mut self, field: &Field, value: &dyn Debug) {
-        self.is_takeover |= field.name() == "message" && format!("{value:?}") == "took over a partition";
+        if field.name() == "message" {
+            self.message = format!("{value:?}");
+        }
         self.is_from_itself |= field.name() == "cause" && format!("{value:?}") == "Named";
     }
 }

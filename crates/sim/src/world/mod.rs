@@ -33,8 +33,6 @@ use process::{Thread, ThreadId};
 
 /// What the wall clocks would read at time zero, if they were right.
 pub const WALL_ORIGIN_MS: u64 = 1_800_000_000_000;
-/// A run that takes this many events is spinning.
-const MOST_EVENTS: u64 = 30_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Due {
@@ -51,6 +49,8 @@ pub struct World {
     now: Cell<u64>,
     queue: RefCell<BinaryHeap<Reverse<(u64, Due)>>>,
     events: Cell<u64>,
+    /// A run that takes more is spinning.
+    pub most_events: Cell<u64>,
     threads: RefCell<Vec<Rc<Thread>>>,
     /// The threads that are inside a turn. All but the last are paused there.
     running: RefCell<Vec<Rc<Thread>>>,
@@ -72,6 +72,7 @@ impl World {
             now: Cell::new(0),
             queue: RefCell::default(),
             events: Cell::new(0),
+            most_events: Cell::new(30_000_000),
             threads: RefCell::default(),
             running: RefCell::default(),
             doorbells: Arc::default(),
@@ -170,7 +171,7 @@ impl World {
             self.now.set(time.max(self.now.get()));
             self.events.set(self.events.get() + 1);
             match due {
-                _ if self.events.get() > MOST_EVENTS => self.fail("something spins"),
+                _ if self.events.get() > self.most_events.get() => self.fail("something spins"),
                 Due::Turn(id) => self.thread(id).turn(self, time),
                 Due::Delivery(pipe) => self.network.deliver(self, pipe),
             }

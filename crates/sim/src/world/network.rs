@@ -96,6 +96,7 @@ struct Pipe {
     arrived: BytesMut,
     /// Bytes written and not yet read.
     backlog: usize,
+    written: u64,
     writer_blocked: bool,
     /// `None` before the accept and after the close.
     reader: Option<Endpoint>,
@@ -174,6 +175,12 @@ impl Network {
         } else if state.unpowered.remove(&machine) {
             state.retry_deliveries(world);
         }
+    }
+
+    /// All that has been sent to or by these machines.
+    pub fn bytes_of(&self, machines: &[MachineId]) -> u64 {
+        let is_theirs = |pipe: &&Pipe| machines.contains(&pipe.from) || machines.contains(&pipe.to);
+        self.state.borrow().pipes.iter().filter(is_theirs).map(|pipe| pipe.written).sum()
     }
 
     pub(super) fn heal(&self, world: &World) {
@@ -285,6 +292,7 @@ impl Network {
         let rest = rest.filter(|_| world.dice.one_in(2));
         let count = bytes.len() + rest.as_ref().map_or(0, Bytes::len);
         pipe.backlog += count;
+        pipe.written += count as u64;
         for part in [bytes].into_iter().chain(rest) {
             state.send(world, id, Packet::Data(part));
         }
@@ -441,6 +449,7 @@ impl Pipe {
             held_until: 0,
             arrived: BytesMut::new(),
             backlog: 0,
+            written: 0,
             writer_blocked: false,
             reader,
             reader_closed: false,

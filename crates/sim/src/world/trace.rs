@@ -22,13 +22,15 @@ impl World {
     }
 }
 
-struct Takeovers;
+struct Moves;
 
-impl<S: Subscriber> Layer<S> for Takeovers {
+impl<S: Subscriber> Layer<S> for Moves {
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
-        if let Some(world) = hooks::installed().filter(|_| event.metadata().fields().field("from").is_some())
+        if event.metadata().fields().field("partition").is_some()
+            && let Some(world) = hooks::installed()
+            && let Some(thread) = world.running.borrow().last()
         {
-            world.health.read(event, world.now());
+            world.health.read(event, thread.process.machine, world.now());
         }
     }
 }
@@ -37,5 +39,5 @@ pub fn subscribe(prints: bool) -> DefaultGuard {
     let timer: fn(&mut Writer<'_>) -> fmt::Result =
         |writer| writer.write_str(&hooks::installed().map(|world| world.whereabouts()).unwrap_or_default());
     let story = prints.then(|| tracing_subscriber::fmt::layer().with_timer(timer));
-    tracing::subscriber::set_default(tracing_subscriber::registry().with(Takeovers).with(story))
+    tracing::subscriber::set_default(tracing_subscriber::registry().with(Moves).with(story))
 }
