@@ -21,7 +21,7 @@
   That is a write which full links kept from being saved for 2 s. It was in none of the runs that traced B164.
 - **Later.** With B164 and B165 fixed, the script passed 7 runs of 7, and then failed 2 of 10 on a busy machine, with 32 and 130 failed requests. Those were not traced.
   The planner's windows and time limits have since given way to [receivers that set the pace](../receivers-set-the-pace.md). The script has passed two runs since, which proves little.
-- **Tests.** `a_leaver_keeps_each_partition_until_a_slow_receiver_has_it`, `a_slow_move_is_neither_withdrawn_nor_joined_by_more` and `intake::tests` in `tenure-control`.
+- **Tests.** `a_leaver_keeps_each_partition_until_a_slow_receiver_has_it` in `tenure-sim`; `a_slow_move_is_neither_withdrawn_nor_joined_by_more` and `intake::tests` in `tenure-control`.
 
 ## A check that never ended
 

@@ -17,6 +17,8 @@ mod repair;
 mod setup;
 mod standing_order;
 #[cfg(test)]
+mod steering;
+#[cfg(test)]
 mod ticks;
 
 use std::cell::Cell;

@@ -3,7 +3,6 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tenure_control::{Holder, Intent, NodeId};
@@ -12,7 +11,7 @@ use tenure_partition::{Error, Partition, Site};
 use tenure_pool::Pool;
 
 /// Requests and pool work a second, by partition.
-pub type Loads = Arc<Mutex<BTreeMap<u16, [u32; 2]>>>;
+pub type Loads = Rc<RefCell<BTreeMap<u16, [u32; 2]>>>;
 
 /// A partition, and when it arrived.
 type Holding = (Rc<Partition>, Instant);
@@ -43,7 +42,7 @@ impl Shelf {
 
     fn counts(&self, id: u16) -> [u64; 2] {
         let seconds = self.get(id).map_or(0.0, |(_, since)| since.elapsed().as_secs_f64());
-        let rates = self.loads.lock().unwrap().get(&id).copied().unwrap_or_default();
+        let rates = self.loads.borrow().get(&id).copied().unwrap_or_default();
         rates.map(|rate| (seconds * f64::from(rate)) as u64)
     }
 
