@@ -178,6 +178,7 @@ impl Process {
             for (_, socket) in thread.sockets.borrow().iter() {
                 world.network.close(world, socket.clone(), death);
             }
+            thread.processor.abandon_work();
             thread.thaw(world);
         }
     }

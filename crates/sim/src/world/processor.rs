@@ -119,6 +119,10 @@ impl Processor {
         self.busyness.borrow_mut().end_turn(Duration::from_nanos(spent), Duration::ZERO, has_work_left);
     }
 
+    pub fn abandon_work(&self) {
+        self.free_at.set(0);
+    }
+
     /// A real thread times its turns by the clock, so one that loses its core in a turn seems busy meanwhile.
     pub fn note_pause(&self, now: u64, span: Duration) {
         if now < self.free_at.get() {
