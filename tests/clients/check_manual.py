@@ -25,6 +25,7 @@ from cluster import (
 )
 
 ROOT = Path(__file__).resolve().parents[2]
+SOCKET_IN_MANUAL, SOCKET = "/run/tenure/gateway.sock", "gateway.sock"
 
 
 def transcript(block: str, gateway_port: str) -> str:
@@ -38,7 +39,7 @@ def transcript(block: str, gateway_port: str) -> str:
 
 def run_examples(text: str, port: int) -> int:
     ports = {"7000": str(port), "6999": str(port + GATEWAY)}
-    text = re.sub(r"(?<=[:=])(7000|6999)\b", lambda match: ports[match[0]], text)
+    text = re.sub(r"(?<=[:=])(7000|6999)\b", lambda match: ports[match[0]], text).replace(SOCKET_IN_MANUAL, SOCKET)
     blocks = re.findall(r"^```(console|python)\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
     for kind, block in blocks:
         if kind == "python":
@@ -65,6 +66,10 @@ def main() -> None:
         cluster = stack.enter_context(dev_cluster("tenure", reserve_ports(stack), Path(".tenure")))
         status = ["tenure", "status", "--json", "--pool", Path(".tenure/pool").read_text()]
         wait_until("the pool is whole", lambda: '"safe_to_stop_a_memory_node": true' in output_of(*status))
+        socket = Path(SOCKET).absolute()
+        gateway = ["tenure", "gateway", "--listen", str(socket), "--cluster", cluster.seed, "--log", "warn"]
+        stack.callback(stack.enter_context(subprocess.Popen(gateway)).kill)
+        wait_until("the gateway has its socket", socket.exists)
         examples = 0
         for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/**/*.md"))]:
             text = page.read_text(encoding="utf-8")
