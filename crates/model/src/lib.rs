@@ -1,7 +1,8 @@
 //! The safety rules as small state machines, whose every reachable state is checked.
 //!
 //! [`seats`] covers takeover, restarts and confirmed reads; [`freeing`] covers the reuse of a segment;
-//! [`moves`] covers moving a seat; [`appends`] covers batches in flight; [`erasing`] covers a disk that was given up.
+//! [`moves`] covers moving a seat; [`appends`] covers batches in flight; [`runs`] covers cuts and new runs;
+//! [`erasing`] covers a disk that was given up.
 //! Each takes an optional flaw, which breaks one rule, so that tests can show that the rule is needed and
 //! that the properties notice. The models share no code with the product: the simulator tests that.
 
@@ -9,6 +10,7 @@ pub mod appends;
 pub mod erasing;
 pub mod freeing;
 pub mod moves;
+pub mod runs;
 pub mod seats;
 
 /// How many nodes compete for the partition.

@@ -8,6 +8,7 @@ use tenure_model::appends::{self, Appends};
 use tenure_model::erasing::{self, Erasing};
 use tenure_model::freeing::{self, Freeing, INTACT};
 use tenure_model::moves::{self, Moves};
+use tenure_model::runs::{self, Runs};
 use tenure_model::seats::{self, DURABLE, FRESH, Seats, Suspension};
 
 const SEATS: Seats = Seats {
@@ -29,6 +30,8 @@ const RIVAL_BIDS: Seats = Seats { epochs: [1, 2, 2], ..SEATS };
 /// An owner may admit the twin, and then the original again.
 const TWINS: Seats = Seats { epochs: [1, 0, 2], has_twin: true, admissions: 2, ..SEATS };
 const FREEING: Freeing = Freeing { changes: 7, faults: 2, flaw: None };
+const CUTS: Runs = Runs { batches: 3, most_in_flight: 3, new_runs: 1, heirs: 1, flaw: None };
+const RIVAL_HEIRS: Runs = Runs { batches: 1, heirs: 2, ..CUTS };
 
 fn assert_holds<M>(model: M)
 where
@@ -163,6 +166,41 @@ fn overlapping_appends_are_safe_and_need_each_rule() {
     assert_breaks(model(Some(appends::Flaw::UncountedFollowers)), appends::COPIED);
     assert_breaks(model(Some(appends::Flaw::DoubtlessFollowers)), appends::LEFT_OUT);
     assert_breaks(model(Some(appends::Flaw::BelievedAfterCut)), appends::KEPT);
+}
+
+#[test]
+fn a_log_may_be_cut_at_any_moment() {
+    assert_holds(CUTS);
+    assert_holds(Runs { batches: 2, new_runs: 2, ..CUTS });
+    assert_holds(RIVAL_HEIRS);
+}
+
+#[test]
+#[ignore = "takes over a minute"]
+fn a_log_may_be_cut_at_any_moment_at_larger_sizes() {
+    assert_holds(Runs { most_in_flight: 2, new_runs: 2, ..CUTS });
+    assert_holds(Runs { batches: 2, ..RIVAL_HEIRS });
+}
+
+#[test]
+fn every_rule_of_cuts_is_needed() {
+    use runs::Flaw::*;
+    for (flaw, property) in [
+        (BelievedAfterCut, runs::KEPT),
+        (AcknowledgedUnnamed, runs::KEPT),
+        (OneSeat, runs::KEPT),
+        (Unfenced, runs::KEPT),
+        (DropsLoneBatches, runs::KEPT),
+        (EndsAfterFlight, runs::LEFT_OUT),
+        (RefusedEarly, runs::LEFT_OUT),
+        (RefusedWhileNamed, runs::LEFT_OUT),
+        (ReadsPastTheEnd, runs::LEFT_OUT),
+        (NamedEarly, runs::COPIED),
+        (TrustsLoneBatches, runs::COPIED),
+        (ServesEarly, runs::AGREED),
+    ] {
+        assert_breaks(Runs { flaw: Some(flaw), ..RIVAL_HEIRS }, property);
+    }
 }
 
 #[test]
