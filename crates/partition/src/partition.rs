@@ -77,6 +77,10 @@ impl Site {
         self.segments.geometry.limits()
     }
 
+    pub fn last_loss_ms(&self) -> u64 {
+        self.segments.pool.last_loss_ms()
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.segments.counters
     }

@@ -141,6 +141,12 @@ impl<O: Operation> Ownership<O> {
                 job.may_have_run = true;
                 return Err(Delay::Receipts);
             }
+            // S168: an accepted loss may have taken its receipt without trace, and left what it changed.
+            Earlier::NotRun
+                if sending.is_repeat && sending.first_sent_ms < self.shared.site.last_loss_ms() =>
+            {
+                (Receipt::Forgotten, Dependency::None)
+            }
             _ => {
                 job.may_have_run = false;
                 if !ledger.admits(&sending, senders) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tenure_host::{sleep, wall_ms};
-use tenure_partition::Error;
+use tenure_partition::{Error, accept_loss};
 use tenure_store::{Access, Outcome, Refusal, Sending};
 
 use crate::damage::{NEEDLE, checkpoint, spoil_near_the_record};
@@ -176,6 +176,32 @@ fn a_write_whose_receipt_has_rotted_does_not_run_again_however_fast_its_senders_
         let heir = rig.owner(1, 0).await;
         assert_eq!(swap(&heir, again(fast), 0, None).await, FORGOTTEN);
         assert_eq!(heir.get(0).await, found(&[1]));
+    });
+}
+
+/// S168.
+#[test]
+fn a_write_whose_receipt_an_accepted_loss_took_does_not_run_again() {
+    with_pool(100, 1, async |rig| {
+        let (owner, earlier) = (rig.owner(0, 1 << 20).await, sending(1, 1));
+        owner.sending.set(Some(earlier));
+        let write = owner.run(&[0], Access::Update, |keys| {
+            keys.put(0, 0, None, vec![1].into());
+            vec![Some(NEEDLE.into())]
+        });
+        write.await.unwrap();
+        checkpoint(&owner, &mut (1..)).await;
+        spoil_near_the_record(&owner.pool, 0).await;
+        for member in owner.pool.members() {
+            owner.pool.raise_generation(member).await.unwrap();
+            accept_loss(&owner.pool, member).await.unwrap();
+        }
+        let heir = rig.owner(1, 0).await;
+        assert_eq!(swap(&heir, again(earlier), 0, None).await, FORGOTTEN);
+        assert_eq!(heir.get(0).await, found(&[1]));
+        // A later write's repeat runs, if it is the first to arrive.
+        let later = Sending { first_sent_ms: wall_ms() + 5000, ..sending(2, 1) };
+        assert_eq!(swap(&heir, again(later), 0, None).await, found(&[1]));
     });
 }
 
