@@ -15,6 +15,7 @@ use tenure_orders::gauge::{Charge, Size};
 
 use crate::fate::Fate;
 use crate::flight::MOST_GATHERED_BYTES;
+use crate::routing::STALE;
 use crate::state::Front;
 
 /// What a gathered string takes besides its bytes.
@@ -106,8 +107,8 @@ impl Room<'_> {
     async fn finish<T>(&self, outcome: Result<T, Bytes>) -> Result<T, Bytes> {
         let flight = &self.front.clients.flight;
         match (&outcome, self.charge.borrow().as_ref()) {
-            // Otherwise each that waits would sit out the outage in its turn.
-            (Err(error), Some(charge)) if Fate::of(error) == Fate::Refused => {
+            // Otherwise each that waits would sit out the outage in its turn. A client that has gone shows no outage.
+            (Err(error), Some(charge)) if Fate::of(error) == Fate::Refused && *error != STALE => {
                 flight.gathering_refused[charge.size() as usize].notify()
             }
             _ => {}
