@@ -1,9 +1,56 @@
 # Checks of changed tests
 
-An independent check, by a model that wrote none of these changes, of `65813d0e` to `c872ef65`. It read the code and ran no test.
+## From 513b6629 to 6fc6544c
+
+An independent check, by a model that wrote none of these changes. It read each change to an existing test, script, drill or stage of CI, whether its author had listed it or not.
+
+### Looser, and restored
+
+| Test | What it had lost |
+|---|---|
+| `clones::no_worker_of_a_process_gets_another_reply…` | That the worker which finds the second pool stops. |
+| `publishing::a_sharded_subscription_stays_at_no_former_owner` | That the followers are served until the join. A node that dropped each at once would have passed. |
+| `publishing::a_pipeline_with_a_message_is_redirected…`, for the script `rs_redirect_publishes_twice` | The subscriber. It now hears the message once. |
+| `catalog::half_a_collection_is_in_no_listing…` | That `DBSIZE` is 0 after the flush. |
+| `late::no_pipeline_outlasts_a_stall…` | All three cases now expect a refusal, so the limit of 40 ms could go unnoticed. `a_write_that_came_behind_a_slow_command…` depends on it. |
+| `.ci/run` | It named the deleted program `cluster`, for which Cargo refuses to run any. |
+
+### Reversed with their rules
+
+| Test | Verdict |
+|---|---|
+| A half-closed pipeline in a stall (B118) | Two other tests still require that a short one is served, at a node and at a gateway. |
+| `a_script_whose_channel_is_out_of_reach…`, `answered_message_dies`, and the deleted `script_owes_too_much` | The reply now waits. The test requires that, then the job, and has the script's 40 MB, though only at a gateway. It does not listen to the channel; the drill and the script's control do. |
+| `a_subscriber_that_leaves_a_frozen_owner…` | It asserted B493. As strict. |
+| `a_databases_first_write_needs_no_catalog` | The rule that it tested is deleted. So `write_awaiting_note_lands_late` and `first_writes_are_refused` no longer meet the wait that they were written for. |
+| Tests and scripts that first served an undeclared copy (C48) | They still require the stop, and those that go on declare the moves and read every key. `copy_is_served_apart` now passes on any error, so its control is what shows that a copy can be served. |
+| `celery_runs_twice` | It also passes if the worker exits, but only for the refused `PSUBSCRIBE`. |
+
+### Narrower, and left so
+
+| Test | What is no longer covered |
+|---|---|
+| Two audits that replace a memory node | They correct `--pool` before the last restart. Their nodes go through proxies, and with two dead ones the fix of B210 refuses the pool. So a change of the product changed their set-up, and the changelog has its step. `clones.rs` covers a stale `--pool` without proxies. |
+| The fixtures of earlier releases | They run at other ports, so their directory is rewritten first, by `move-memory` or by hand. No test in CI serves one that nothing has touched. The load `rolling` does. |
+| `replies_for_a_frozen_node…` | A frozen forwarder that is also a member. On replies it is stricter: no `MOVED`, and no second try. |
+
+### As strict
+
+| Tests | Why |
+|---|---|
+| The control plane's twelve, now simulated | The same fleets, faults and assertions, in a third of the time allowed. Real threads and sockets are left to the audit. |
+| Keys that expire unread, in the audit and the simulator | They count exactly the keys that expired, at the same times. |
+| `late_write_lands --between-nodes` | The same delays and verdict, and the later writes now come sooner. Whether it still shows B139 is **undecided**: a build whose front vouches for every write passed both forms, 3 runs of 3 each. |
+| The stages of `.ci/run` | The smoke tests and those skipped later are the same filter, and a program that no list names runs with the unit tests. The check of links moved to the first tier. |
+| The recorder's `judge` | "Late" and "reordered" fail as "wrong" does. Its exemption for long pipelines is only for gateways, which it did not use before. |
+| The drills `script-messages` and `given-up-writes`, `every_flag…has_a_variable`, the store's rig, and the tests that only renamed or moved | No assertion is gone. |
+
+## From 65813d0e to c872ef65
+
+An independent check, by a model that wrote none of these changes. It read the code and ran no test.
 [Earlier verdicts](changed-tests.md) are not repeated.
 
-## Receipts in a full pool (B490)
+### Receipts in a full pool (B490)
 
 | Test | The old form | The new form |
 |---|---|---|
@@ -12,7 +59,7 @@ An independent check, by a model that wrote none of these changes, of `65813d0e`
 
 The first test watches whether the pool is full, while S112 asks whether it is tight. No way for those to differ was found there: with one copy, any segment that is freed or seen free ends the fullness.
 
-## Tests that lost lines
+### Tests that lost lines
 
 | Tests | Verdict |
 |---|---|
@@ -22,7 +69,7 @@ The first test watches whether the pool is full, while S112 asks whether it is t
 | The merged harness of `tests/known-bugs` | No verdict is gone or looser. `settle` lets a node have no slots only if there are too few partitions. |
 | Its loads' set-ups | `metadata_cuts` leaves out upgrades unless `OLD_BINARY` is set. `clocks` makes its pool before it shifts any clock. `full_disk_matrix` fills 1,100 MiB, not 900. |
 
-## The promises
+### The promises
 
 Only the table [What no server can prevent](../docs/promises.md#assumptions) has changed.
 

@@ -355,6 +355,7 @@ fn no_worker_of_a_process_gets_another_reply_once_one_has_found_a_second_pool() 
         write(&bystander, MOVED).await;
         nodes[1].restart();
         find_the_original(&finder).await;
+        await_stop(&finder).await;
         assert!(word(&bystander, MOVED).await.is_err());
     });
 }

@@ -159,5 +159,5 @@ fn half_a_collection_is_in_no_listing_and_goes_with_a_flush() {
     }
     assert_eq!(["KEYS *", "RANDOMKEY"].map(|it| client.insist(it)), [Value::Array(Vec::new()), Value::Null]);
     client.insist("FLUSHALL");
-    assert_eq!(stored(&mut client), 0);
+    assert_eq!((stored(&mut client), client.insist("DBSIZE")), (0, Value::Integer(0)));
 }

@@ -91,8 +91,9 @@ fn a_sharded_subscription_stays_at_no_former_owner() {
         wire.call(&format!("CLIENT SETINFO LIB-NAME {library}"));
         (wire.pipeline(&subscriptions).ok().iter().flatten().find_map(moved_to), wire)
     };
-    let followers = ["node-redis", "ioredis", "unknown"].map(|library| subscribe(library).1);
+    let mut followers = ["node-redis", "ioredis", "unknown"].map(|library| subscribe(library).1);
     let keepers = ["redis-py", "valkey-py", "go-redis", "GlideJS"].map(|library| subscribe(library).1);
+    followers.iter_mut().for_each(|it| assert_eq!(it.call("PING still"), words("pong still")));
     cluster.fleet.add_compute().unwrap();
     for mut follower in followers {
         let pushes = Vec::from_iter(std::iter::from_fn(|| follower.receive().ok()));
@@ -149,6 +150,8 @@ fn a_pipeline_with_a_message_is_redirected_whole_or_not_at_all() {
     });
     let [write, plain, sharded] =
         ["SET", "PUBLISH", "SPUBLISH"].map(|name| format!("{name} {} 1", key.unwrap()));
+    let (channel, mut subscriber) = (key.unwrap(), cluster.connect(0));
+    subscriber.call(&format!("SUBSCRIBE {channel}"));
     for message in [&plain, &sharded] {
         for (pipeline, are_redirected) in [([&write, message], true), ([message, &write], false)] {
             let mut wire = cluster.connect(0);
@@ -157,6 +160,11 @@ fn a_pipeline_with_a_message_is_redirected_whole_or_not_at_all() {
             let code = are_redirected.then_some("MOVED");
             assert!(replies.iter().all(|it| error_code(it) == code), "{pipeline:?}: {replies:?}");
         }
+    }
+    // The one that was redirected is not heard.
+    cluster.connect(0).call(&format!("PUBLISH {channel} end"));
+    for text in ["1", "end"] {
+        assert_eq!(subscriber.receive().unwrap(), words(&format!("message {channel} {text}")));
     }
 }
 
