@@ -34,6 +34,7 @@ Clocks limit only the wait for a sender that the front has caught up with.
   A read fills only what is left of the last piece, so it can be short with the socket full. A trace showed reads of 11 to 28 KB, with 260 to 360 KB unread. With the look, 54 runs of 54 passed.
 - **Disowning every connection whose socket is full at waking** cannot leak, but refuses bulk loads (B276). It was not needed.
 - **Disowning whenever there is no memory to read ahead** would refuse bulk loads after any stall of the pool. So that is done only if the front kept the requests waiting at a barrier, in its listener's queue or through a pause.
+  Even that refused any three loaders at once, so searches now [take turns](bugs/B561-waiting-loaders-are-refused.md).
 
 Only the built rows were tried. Throughput was not measured.
 

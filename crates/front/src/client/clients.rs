@@ -16,6 +16,7 @@ use super::output::Encoded;
 use super::pauses::Pauses;
 use super::quirks::{Quirk, map_life};
 use super::rotation::Rotation;
+use super::search_turn::SearchTurn;
 use super::sharing::{LEAST_SHARED_BYTES, Sharing};
 use crate::flight::Flight;
 
@@ -37,6 +38,7 @@ pub struct Clients {
     pub flight: Rc<Flight>,
     pub most_bytes: usize,
     pub pauses: Pauses,
+    pub search_turn: SearchTurn,
     pub anonymous: AnonymousClients,
     pub lingering: Lingering,
 }
@@ -55,6 +57,7 @@ impl Clients {
             most_bytes,
             anonymous: AnonymousClients::default(),
             pauses: Pauses::default(),
+            search_turn: SearchTurn::default(),
             lingering: Lingering::default(),
         }
     }

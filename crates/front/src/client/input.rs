@@ -39,6 +39,10 @@ impl Input {
         self.buffer.len() + self.ahead_bytes
     }
 
+    pub fn has_read_ahead(&self) -> bool {
+        !self.ahead.is_empty()
+    }
+
     /// The client will send no more, though it may still read.
     pub fn has_ended(&self) -> bool {
         self.ended

@@ -75,6 +75,11 @@ impl Lateness {
         self.search.get()
     }
 
+    /// More has come while the connection takes no requests. It belongs to the pipeline that it waits for.
+    pub fn note_follower(&self) {
+        self.has_followers.set(true);
+    }
+
     /// As the front turns to a connection whose requests it would not take until now.
     pub fn note_kept_waiting(&self) {
         if self.is_silent(latest_reading()) {

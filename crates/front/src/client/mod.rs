@@ -19,6 +19,7 @@ mod pauses;
 mod quirks;
 mod refusals;
 mod rotation;
+mod search_turn;
 mod session;
 mod sharing;
 

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_commands::{Access, Call, Rejection, ServerCommand};
-use tenure_host::{hooks, latest_reading, now, sleep, spawn};
+use tenure_host::{Instant, hooks, latest_reading, now, sleep, spawn};
 
 use super::reading::should_read_ahead;
 use crate::client::backlog::{BACKLOG_BYTES, READ_AHEAD_BYTES};
@@ -25,6 +25,9 @@ const SEGMENT_BYTES: usize = 1200;
 const BRIEF: (Duration, Duration) = (SPELL, Duration::from_millis(50));
 /// A proxy that has been kept waiting takes longer to get going.
 const THOROUGH: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
+
+/// S184: how long a search waits for memory while no other gets its turn.
+const ROOM_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Whether the request that has just been read, or unparked, must wait. If so, it is parked.
 ///
@@ -101,7 +104,7 @@ fn may_be_overtaken(front: &Front, connection: &Connection, call: &Call) -> bool
 /// up after a spell that began and ended with an empty socket, and brought less than a socket holds.
 pub(super) async fn search(front: &Front, connection: &Rc<Connection>, was_kept: bool) {
     let received = || connection.input.borrow().received_bytes();
-    let (began, mut grown_at) = (now(), now());
+    let (mut began, mut grown_at) = (now(), now());
     loop {
         let (was_empty, before) = (!connection.is_readable(), received());
         connection.acknowledge();
@@ -119,10 +122,14 @@ pub(super) async fn search(front: &Front, connection: &Rc<Connection>, was_kept:
         let brought = received().saturating_sub(before) as usize;
         if !has_room {
             let is_behind = brought >= BACKLOG_BYTES || connection.has_backlog_in_socket();
-            if was_kept && is_behind && !is_still_sending(front, connection) {
-                connection.disown();
+            if !was_kept || !is_behind || is_still_sending(front, connection) {
+                return;
+            } else if !may_wait_for_room(front, connection, grown_at) {
+                return connection.disown();
             }
-            return;
+            // Its sender has to get going again.
+            began = now();
+            continue;
         } else if brought >= SEGMENT_BYTES {
             grown_at = now();
         }
@@ -135,6 +142,15 @@ pub(super) async fn search(front: &Front, connection: &Rc<Connection>, was_kept:
             return;
         }
     }
+}
+
+fn may_wait_for_room(front: &Front, connection: &Rc<Connection>, grown_at: Instant) -> bool {
+    let turn = &front.clients.search_turn;
+    if !connection.should_read_ahead(|| true) {
+        return false;
+    }
+    turn.take_if_free(connection);
+    grown_at.max(turn.taken_at.get()).elapsed() < ROOM_PATIENCE
 }
 
 /// No two kernels hold as much as is read ahead, though a proxy may. Only a node that has been paused allows for that,

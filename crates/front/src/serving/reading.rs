@@ -98,7 +98,8 @@ fn receive(front: &Rc<Front>, connection: &Rc<Connection>) {
 
 pub(super) fn should_read_ahead(front: &Front, connection: &Connection) -> bool {
     let clients = &front.clients;
-    let seeks_hang_up = || connection.awaits_hang_up() && clients.bytes() < clients.most_bytes / 4;
+    let has_room = || clients.bytes() < clients.most_bytes / 4 || clients.search_turn.is_with(connection);
+    let seeks_hang_up = || connection.awaits_hang_up() && has_room();
     connection.should_read_ahead(|| front.is_waking() || seeks_hang_up())
 }
 
@@ -115,6 +116,9 @@ fn take_requests(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &Ti
     loop {
         if !connection.takes_requests() {
             connection.paused.set(true);
+            if connection.is_readable() || connection.input.borrow().bytes() > 0 {
+                connection.lateness.note_follower();
+            }
             if should_read_ahead(front, connection) {
                 await_bytes(front, connection);
             }

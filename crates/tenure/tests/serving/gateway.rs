@@ -17,7 +17,7 @@ use tenure_resp::Value;
 
 use crate::support::{Cluster, Wire, bulk, encode, error_code, eventually, ok};
 
-fn start_gateway(cluster: &mut Cluster, flags: &[&str]) -> Gateway {
+pub fn start_gateway(cluster: &mut Cluster, flags: &[&str]) -> Gateway {
     Gateway::start(&mut cluster.fleet, Port::reserve(0).unwrap(), flags, &Default::default()).unwrap()
 }
 

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
 
+use tenure_fleet::NodeId;
 use tenure_resp::Value;
 
 use super::{for_each_key, gateway};
@@ -61,6 +62,27 @@ fn a_write_after_a_silence_waits_for_a_hang_up_that_comes_separately() {
         prompt += usize::from(is_prompt);
     }
     assert!(prompt > 0, "the machine is too busy for this test");
+}
+
+/// The write is taken with all before it answered, as if it began a pipeline and the hang-up were a half-close.
+#[test]
+fn a_write_that_came_behind_a_slow_command_is_as_old_as_that() {
+    let mut cluster = Cluster::start(1, 1);
+    let gateway = crate::gateway::start_gateway(&mut cluster, &[]);
+    let mut is_refused = || {
+        let mut wire = Wire::connect(gateway.address());
+        wire.call("DBSIZE");
+        cluster.fleet.freeze(NodeId::Compute(0)).unwrap();
+        for (command, pause_ms) in [("DBSIZE", 10), ("SET k old", 45)] {
+            wire.stream.write_all(&encode(&[command])).unwrap();
+            thread::sleep(Duration::from_millis(pause_ms));
+        }
+        wire.stream.shutdown(Shutdown::Write).unwrap();
+        cluster.fleet.thaw(NodeId::Compute(0)).unwrap();
+        std::iter::from_fn(|| wire.receive().ok()).all(|reply| reply != ok())
+    };
+    // A gateway that was starved for a moment finds the requests and the hang-up together.
+    eventually("five in a row are refused", || (0..5).all(|_| is_refused()));
 }
 
 #[test]
