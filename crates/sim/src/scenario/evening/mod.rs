@@ -30,7 +30,7 @@ pub struct Evening {
     /// Each request costs as much as this many real ones. A run at half the weight is truer, and takes twice as long
     #[arg(long, default_value_t = Evening::USUAL.weight, value_parser = value_parser!(u64).range(1..=200))]
     pub weight: u64,
-    /// The load, as a percentage of what the fleet could serve
+    /// The load, as a rough percentage of what the fleet could serve
     #[arg(long, default_value_t = Evening::USUAL.load, value_parser = value_parser!(u32).range(1..=300))]
     pub load: u32,
     /// Each compute node is stopped for this percentage of its time, in spells of about 30 ms
@@ -51,6 +51,9 @@ pub struct Evening {
     /// One zone of three stops at the peak, with its memory nodes, and later returns
     #[arg(long)]
     pub loses_a_zone: bool,
+    /// The peak has no faults, and lasts into the night
+    #[arg(long, conflicts_with_all = ["loses_a_zone", "burst"])]
+    pub stays_at_peak: bool,
     /// Each memory node moves at most this many kilobytes a second, in and out together
     #[arg(long, value_parser = value_parser!(u64).range(100..))]
     pub member_rate: Option<u64>,
@@ -77,6 +80,7 @@ impl Evening {
         patience_ms: 1000,
         peak_seconds: 3,
         loses_a_zone: false,
+        stays_at_peak: false,
         member_rate: None,
         burst: None,
     };

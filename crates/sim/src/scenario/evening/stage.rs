@@ -73,7 +73,15 @@ impl Stage {
         self.watch("afternoon", 2..=2).await;
         match evening.burst {
             Some(load) => self.burst(load).await,
-            None => self.grow_fail_and_shrink().await,
+            None => {
+                self.start_nodes(MOST_NODES - FEWEST_NODES);
+                self.ramp_to(MOST_NODES);
+                self.watch("growth", RAMP + 2..=LONGEST_PHASE).await;
+                self.watch("peak", evening.peak_seconds..=evening.peak_seconds).await;
+                if !evening.stays_at_peak {
+                    self.fail_and_shrink().await;
+                }
+            }
         }
         self.watch("night", 2..=2).await;
     }
@@ -86,13 +94,8 @@ impl Stage {
         self.watch("recovery", 3..=3).await;
     }
 
-    async fn grow_fail_and_shrink(&self) {
+    async fn fail_and_shrink(&self) {
         let (cluster, world, evening) = (&self.cluster, &self.cluster.world, self.evening);
-        self.start_nodes(MOST_NODES - FEWEST_NODES);
-        self.ramp_to(MOST_NODES);
-        self.watch("growth", RAMP + 2..=LONGEST_PHASE).await;
-        self.watch("peak", evening.peak_seconds..=evening.peak_seconds).await;
-
         self.take_any().process.kill(world, Death::Kill);
         self.watch("kill", 2..=LONGEST_PHASE).await;
         self.start_nodes(1);
