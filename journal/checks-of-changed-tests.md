@@ -1,6 +1,6 @@
 # Checks of changed tests
 
-## From 513b6629 to 6fc6544c
+## From 513b6629 to 42e9af9a
 
 An independent check, by a model that wrote none of these changes. It read each change to an existing test, script, drill or stage of CI, whether its author had listed it or not.
 

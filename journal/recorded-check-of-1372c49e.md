@@ -1,0 +1,26 @@
+# An independent check of recorded requests, at 1372c49e
+
+By a model that wrote none of the changes since 513b6629, but for the two fixes below. One machine, four busy cores, real processes, two copies on disk.
+The build was 8e39d556 with those two fixes, optimised and with assertions. It lacked 2b60f2eb and 7991c531.
+
+| Load | Answers | Faults | Wrong |
+|---|---|---|---|
+| `storm cross=1`, 180 s, seed 449026884 | 627,281, in 7,947 groups that all had a valid order. 6,926 writes had no outcome, and 1,842 were abandoned and overwritten. | 860 events: kills and freezes of nodes and gateways, and freezes of memory nodes | 0 |
+| The same with TLS and every fault, seed 127376210 | 493,292, in 4,908 groups. 3,240 and 1,096. | 463 events, drawn also from leaves, cuts, and old or empty disks | 0 |
+| `messages` | 9,090 pushes, 42,206 messages published, 122,541 heard | 19 | 0 |
+| `impatience` | 201,399, and 1,053 given up | 38 | 0 |
+| `gateways` | 318,372, and the audit's 136,559 | 17 | 0 |
+| `rolling`, from 513b6629, back, and up again | 938,392, and the audit's 511,786 | 9, and 18 planned restarts | 0 |
+| `waits` | 1,800 abandoned writes: 1,170 never ran, and 630 ran before the later one | 45 freezes | 0 |
+| `waits node front --tls` | 900: 823 and 77 | 30 freezes | 0 |
+
+A storm's events are the starts and ends of faults, so its faults are under half as many. No partition waited over 2 s in either storm, and the audit's longest wait was 1.6 s.
+
+## Trying to break the rule for given-up writes
+
+- **A late write,** [B560](bugs/B560-hasty-write-lands-late.md): 5 keys of 5 went back, with a time-out of 50 ms. Fixed, but for a front's own short stall. The loads missed it because none gives up in under 100 ms behind a slow command.
+- **Live clients refused,** [B561](bugs/B561-waiting-loaders-are-refused.md): all 30,000 writes of six loaders, with no fault. Fixed. No load sends that much.
+- **A steady sender waits longer.** After a silence, one that sends over 11 MB a second seldom lets the search catch up, so by the code it can wait until 32 MiB have come, or 3 s.
+  At 14 MB a second, one run's longest wait was 0.26 s, and 0.06 s on 513b6629. After a pause of 0.2 s it was 1.2 s on both. Not changed.
+
+**Not exercised:** wrong clocks, relays, full pools, one copy, power cuts, memory nodes that join or leave, Unix sockets, and real networks.
