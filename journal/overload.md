@@ -1,5 +1,7 @@
 # Overload without refusals
 
+Deferral (M9) has since been replaced by [the door](door.md).
+
 ## The problem
 
 At twice a node's capacity everybody queued: p50 was 1.3 s, and nothing was answered within 100 ms. A lone `GET` waited 145 ms, which was one round of 1,000 pipelines.

@@ -13,7 +13,6 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tenure_host::Signal;
-use tenure_orders::OPERATION_BYTES;
 use tenure_orders::gauge::Gauge;
 
 use crate::backend::Backend;
@@ -27,8 +26,6 @@ const ANSWER_BYTES: [usize; 3] = [32 << 20; 3];
 const DRAINING_BYTES: [usize; 2] = [48 << 20, 96 << 20];
 /// Beyond this, a connection with long replies gets one at a time. Those that are made out of order cannot leave.
 const EXPECTED_BYTES: usize = 48 << 20;
-/// This many small requests keep a worker busy.
-const AMPLE_BYTES: usize = 1024 * OPERATION_BYTES;
 
 pub struct Flight {
     pub requests: Rc<Gauge>,
@@ -66,10 +63,6 @@ impl Flight {
     #[inline]
     pub fn bytes(&self) -> usize {
         self.requests.taken_bytes() + self.backend.bytes()
-    }
-
-    pub fn is_ample(&self) -> bool {
-        self.requests.taken_bytes() >= AMPLE_BYTES
     }
 
     pub fn draining_bytes(&self) -> usize {

@@ -14,13 +14,14 @@
 //! | `replies` | Puts its answer in its connection's queue, which the layer that owns the socket empties |
 //! | `state` | The [`Front`] itself, for all the layers above |
 //! | `operation`, `escort`, `channel`, `client` | The parts of that state |
-//! | `backend`, `fate`, `flight`, `heat`, `latency`, `config` | Plain data, and one trait |
+//! | `backend`, `door`, `fate`, `flight`, `heat`, `latency`, `config` | Plain data, and one trait |
 
 mod backend;
 mod channel;
 mod client;
 mod commands;
 mod config;
+mod door;
 mod escort;
 mod fate;
 mod flight;

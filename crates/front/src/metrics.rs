@@ -131,7 +131,7 @@ pub(crate) fn read(front: &Front) -> Vec<Reading> {
         ("Clients", Gauge, "client_buffer_bytes", front.clients.bytes() as u64, "Requests and replies in transit"),
         ("Clients", Counter, "total_connections_received", counters.connections.get(), "Connections accepted"),
         ("Clients", Counter, "rejected_connections", counters.rejected_connections.get(), "Connections refused at the limit on clients, or while cut off from the pool"),
-        ("Clients", Counter, "deferred_clients", front.clients.rotations[0].deferrals(), "Connections made to wait for others, because of overload"),
+        ("Clients", Counter, "abandoned_connections", counters.abandoned_connections.get(), "Connections whose waiting requests were dropped under overload, because the client had left"),
         ("Clients", Counter, "evicted_clients", counters.shed_connections.get(), "Connections closed because client buffers were full"),
         ("Clients", Gauge, "blocked_clients", front.waiters.count.get() as u64, "Connections that wait in a blocking command"),
         ("Clients", Gauge, "pubsub_clients", front.subscriptions.by_connection.borrow().values().filter(|it| !it.all.is_empty()).count() as u64, "Connections that have a subscription"),

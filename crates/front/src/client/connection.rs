@@ -23,7 +23,7 @@ use super::overtaking::Overtaking;
 use super::pacing::Pacing;
 use super::quirks::Quirk;
 use super::refusals::Refusals;
-use super::rotation::{Standing, Visited};
+use super::rotation::Visited;
 use super::session::{Role, Session};
 use crate::fate::Fate;
 use crate::flight::Flight;
@@ -53,6 +53,17 @@ pub struct Publishing {
     /// The ticket after the last request that has sent all its messages.
     pub sent_below: Cell<Ticket>,
     pub progressed: Signal,
+}
+
+/// See `serving::admitting`.
+#[derive(Default)]
+pub struct Admission {
+    pub uses_keys: Cell<bool>,
+    pub is_waiting: Cell<bool>,
+    /// What is left of its turn, which outlasts a search for its hang-up.
+    pub credit: Cell<usize>,
+    /// An answer has come after its hang-up.
+    pub has_wasted: Cell<bool>,
 }
 
 pub struct Connection {
@@ -98,7 +109,8 @@ pub struct Connection {
     pub parked: Cell<Option<Box<Call>>>,
     /// Wants a visit when writing has made room.
     pub paused: Cell<bool>,
-    pub standing: Standing,
+    effort: Cell<u64>,
+    pub admission: Admission,
     pub awaits_visit: Cell<bool>,
     pub awaits_write: Cell<bool>,
     /// When the replies that are ready stop waiting for the rest of their burst.
@@ -109,26 +121,8 @@ pub struct Connection {
 }
 
 impl Visited for Connection {
-    fn standing(&self) -> &Standing {
-        &self.standing
-    }
-
-    #[inline]
-    fn has_requests_left(&self) -> bool {
-        self.awaits_visit.get() || self.paused.get() && self.has_untaken_input()
-    }
-
-    fn would_queue_further_on(&self) -> bool {
-        self.flight.is_ample()
-    }
-
-    fn taken_bytes(&self) -> u64 {
-        let input = self.input.borrow();
-        input.received_bytes() - input.bytes() as u64
-    }
-
-    fn arrived_bytes(&self) -> u64 {
-        self.input.borrow().received_bytes() + self.unread_bytes()
+    fn effort(&self) -> &Cell<u64> {
+        &self.effort
     }
 }
 
@@ -174,7 +168,8 @@ impl Connection {
             flight,
             parked: Cell::new(None),
             paused: Cell::new(false),
-            standing: Standing::default(),
+            effort: Cell::new(0),
+            admission: Admission::default(),
             awaits_visit: Cell::new(false),
             awaits_write: Cell::new(false),
             lingers_until: Cell::new(None),

@@ -81,6 +81,7 @@ fn take_on(front: &Rc<Front>, connection: &Rc<Connection>, slot: u16, request_by
     let mut operation = Operation::new(order, origin, front.lanes.next_serial(), connection.latest.get());
     operation.charge = Some(front.clients.flight.requests.take(request_bytes + OPERATION_BYTES));
     operation.may_share = may_share;
+    front.entrance.note_taken(connection, 1);
     if may_share { routing::submit_shared(front, operation) } else { routing::submit(front, operation) }
 }
 

@@ -25,6 +25,7 @@ pub fn settle_gets(front: &Front, batch: &mut Vec<BriefRead>) {
             continue;
         }
         count += 1;
+        front.entrance.note_answer(connection, timing, false);
         let order = OnceCell::new();
         note_latency(front, connection, timing, false, || {
             order.get_or_init(|| get.spell_out()).work.request()

@@ -152,6 +152,7 @@ fn give(front: &Front, mut answered: Answered<Operation>) {
         (_, Answer::Unknown) => front.doubts.add(operation),
         (_, Answer::Returned | Answer::Overtaken) => unreachable!("such work is sent again, or refused"),
         (Origin::Client(connection, ticket), Answer::Reply(mut reply) | Answer::Refused(mut reply)) => {
+            front.entrance.note_answer(connection, operation.timing, is_refused);
             let is_error = !has_succeeded && reply.starts_with(b"-");
             note_latency(front, connection, operation.timing, is_error, || order.work.request());
             if let Work::Transaction(transaction) = &order.work

@@ -103,6 +103,7 @@ fn take_run(front: &Front, connection: &Rc<Connection>, most: usize) -> usize {
     connection.burst.note_reads(batch[first..].iter().map(Item::slot), last_slot);
     front.counters.request_bytes.add_bytes(bytes);
     front.clients.flight.requests.take_tiny(count * GET_BYTES);
+    front.entrance.note_taken(connection, count);
     front.heat.note_visit();
     if is_routed {
         front.counters.cluster_requests.add_bytes(count);

@@ -6,6 +6,7 @@
 //! So a turn's length is bounded however many clients are busy, and none of them can starve another.
 
 mod accepting;
+mod admitting;
 mod anonymous;
 mod backlog;
 mod gets;
@@ -31,6 +32,7 @@ pub fn start(front: &Rc<Front>) {
     for rotation in 0..front.clients.rotations.len() {
         spawn(reading::read_requests(front.clone(), rotation));
     }
+    spawn(admitting::admit_those_waiting(front.clone()));
     spawn(writing::write_replies(front.clone()));
     spawn(pacing::find_slow_clients(front.clone()));
     spawn(waking::judge_pauses(front.clone()));

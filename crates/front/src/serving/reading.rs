@@ -10,13 +10,13 @@ use tenure_commands::Call;
 use tenure_host::{TimeSlice, hooks, latest_reading, next_turn, now, prefetch};
 use tenure_orders::OPERATION_BYTES;
 
-use super::{backlog, gets, late, pacing};
+use super::{admitting, backlog, gets, late, pacing};
 use crate::client::{Connection, Reading};
 use crate::commands;
 use crate::replies::charge;
 use crate::state::Front;
 
-const REQUESTS_PER_VISIT: usize = 128;
+pub(super) const REQUESTS_PER_VISIT: usize = 128;
 /// About a millisecond's work, after which the pool's replies get their chance.
 const REQUESTS_PER_TURN: usize = 1024;
 /// Moving this many bytes costs about as much as a request does.
@@ -53,30 +53,37 @@ pub async fn read_requests(front: Rc<Front>, rotation: usize) {
         // S20: bytes that were read after a pause wait for the hang-ups that came with them.
         now();
         for connection in group.drain(..) {
-            if time_slice.seems_over() {
-                time_slice.next().await;
-            }
-            while clients.pauses.is_news(latest_reading()) {
-                next_turn().await;
-            }
+            until_a_visit_may_begin(&front, &time_slice).await;
             connection.awaits_visit.set(false);
-            let before = clients.bytes();
-            let requests = take_requests(&front, &connection, &time_slice);
-            if requests > 0 {
-                connection.output.borrow_mut().end_burst();
-            }
-            backlog::check(&front, &connection);
-            charge(&front, &connection, connection.buffered_bytes());
-            let bytes = clients.bytes().saturating_sub(before + requests * OPERATION_BYTES);
-            let visit = REQUESTS_PER_SOCKET + requests + bytes / BYTES_PER_REQUEST;
-            rotation.note_visit(&connection, visit as u64);
-            effort += visit;
+            let cost = visit(&front, &connection, &time_slice);
+            rotation.note_visit(&connection, cost as u64);
+            effort += cost;
             if effort >= REQUESTS_PER_TURN {
                 effort = 0;
                 next_turn().await;
             }
         }
     }
+}
+
+pub(super) async fn until_a_visit_may_begin(front: &Front, time_slice: &TimeSlice) {
+    time_slice.pace().await;
+    while front.clients.pauses.is_news(latest_reading()) {
+        next_turn().await;
+    }
+}
+
+/// The second stage. Returns its effort.
+pub(super) fn visit(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &TimeSlice) -> usize {
+    let before = front.clients.bytes();
+    let requests = take_requests(front, connection, time_slice);
+    if requests > 0 {
+        connection.output.borrow_mut().end_burst();
+    }
+    backlog::check(front, connection);
+    charge(front, connection, connection.buffered_bytes());
+    let bytes = front.clients.bytes().saturating_sub(before + requests * OPERATION_BYTES);
+    REQUESTS_PER_SOCKET + requests + bytes / BYTES_PER_REQUEST
 }
 
 /// Makes at most one read.
@@ -130,7 +137,14 @@ fn take_requests(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &Ti
             pacing::end_request(connection);
             continue;
         }
-        let gets = gets::take(front, connection, REQUESTS_PER_VISIT.saturating_sub(taken));
+        let allowed = admitting::allowance(front, connection);
+        if allowed == 0 {
+            if should_read_ahead(front, connection) {
+                await_bytes(front, connection);
+            }
+            return taken;
+        }
+        let gets = gets::take(front, connection, REQUESTS_PER_VISIT.saturating_sub(taken).min(allowed));
         if gets == 0 {
             match connection.next_request() {
                 Ok(Some(request)) if late::holds(front, connection, false, || Call::new(request.clone())) => {
@@ -144,6 +158,7 @@ fn take_requests(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &Ti
         front.counters.commands.add_bytes(gets.max(1));
         pacing::end_request(connection);
         taken += gets.max(1);
+        connection.admission.credit.update(|credit| credit.saturating_sub(gets.max(1)));
         let has_more = connection.input.borrow().bytes() > 0;
         if has_more && (taken == REQUESTS_PER_VISIT || time_slice.seems_over()) {
             clients.want_visit(connection);

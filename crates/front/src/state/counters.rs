@@ -30,6 +30,7 @@ impl Counter {
 pub struct Counters {
     pub connections: Counter,
     pub rejected_connections: Counter,
+    pub abandoned_connections: Counter,
     pub shed_connections: Counter,
     pub subscriber_gaps: Counter,
     pub failed_logins: Counter,

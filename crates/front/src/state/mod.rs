@@ -4,6 +4,7 @@ pub mod catalog;
 pub mod channels;
 pub mod counters;
 pub mod doubts;
+mod entrance;
 pub mod feeds;
 pub mod lanes;
 mod last_writes;
@@ -30,6 +31,7 @@ use self::catalog::CatalogCopy;
 use self::channels::Channels;
 use self::counters::Counters;
 use self::doubts::Doubts;
+use self::entrance::Entrance;
 use self::feeds::Feeds;
 use self::lanes::Lanes;
 use self::last_writes::LastWrites;
@@ -61,6 +63,7 @@ pub struct Front {
     pub(crate) cut_off_until: Cell<Instant>,
     pub(crate) clients: Clients,
     pub(crate) placement: Placement,
+    pub(crate) entrance: Entrance,
     pub(crate) lanes: Lanes,
     pub(crate) last_writes: LastWrites,
     pub(crate) channels: Channels,
@@ -95,6 +98,7 @@ impl Front {
             cut_off_until: Cell::default(),
             clients: Clients::new(config.client_buffer_bytes, Flight::new(backend.clone())),
             placement: Placement::new(routes, partitions),
+            entrance: Entrance::default(),
             lanes: Lanes::new(partitions),
             last_writes: LastWrites::default(),
             channels: Channels::new(),

@@ -1,5 +1,4 @@
 mod bystanders;
-mod deferring;
 mod flight;
 
 use std::io::Write;
