@@ -26,6 +26,8 @@ pub struct Counters {
     pub pointer_hit_rate: Option<f64>,
     pub moves_in: Option<u64>,
     pub takeovers: Option<u64>,
+    /// It is refusing puts.
+    pub pool_full: Option<bool>,
 }
 
 #[derive(Serialize)]
@@ -76,6 +78,7 @@ impl Reader {
                 pointer_hit_rate: share(1),
                 moves_in: number("moves_in"),
                 takeovers: number("takeovers"),
+                pool_full: number("pool_full").map(|workers| workers > 0),
             };
             self.last_reads.insert(node.id.clone(), reads);
             for mut key in answer.hot_keys {

@@ -35,6 +35,8 @@ pub struct Args {
 pub struct Survey {
     /// Every partition has a live owner, trusted seats and checked copies, and every memory node is in service.
     ok: bool,
+    /// Some compute node answers `OOM` to puts.
+    pool_full: bool,
     copies: u32,
     /// Known to have no second copy.
     single_copy_bytes: u64,
@@ -157,6 +159,7 @@ impl Surveyor {
         let host_warning = host_warning(pool, &wholeness);
         let mut survey = Survey {
             ok: false,
+            pool_full: false,
             copies,
             single_copy_bytes: if copies == 1 { used_bytes } else { wholeness.single_copy_bytes },
             exposed_bytes: if copies == 1 { used_bytes } else { exposed_bytes },
@@ -197,6 +200,7 @@ impl Surveyor {
             Err(error) => survey.board_error = Some(error.to_string()),
         }
         survey.hot_keys = self.counters.ask_all(&mut survey.compute_nodes);
+        survey.pool_full = survey.compute_nodes.iter().any(|node| node.counters.pool_full == Some(true));
         survey
     }
 }

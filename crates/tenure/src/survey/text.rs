@@ -22,8 +22,9 @@ impl Display for Survey {
         let Partitions { total, served, moving, short_of_seats, unchecked } = self.partitions;
         writeln!(
             formatter,
-            "Cluster {}: {served} of {total} partitions served, {moving} moving; {} compute nodes; {} requests/s",
+            "Cluster {}{}: {served} of {total} partitions served, {moving} moving; {} compute nodes; {} requests/s",
             if self.ok { "ok" } else { "DEGRADED" },
+            if self.pool_full { ", but FULL" } else { "" },
             self.compute_nodes.iter().filter(|node| node.is_beating()).count(),
             self.compute_nodes.iter().map(|node| node.requests_per_second).sum::<u64>(),
         )?;
@@ -40,6 +41,9 @@ impl Display for Survey {
                  and {unchecked} are unchecked",
                 ByteSize(self.exposed_bytes)
             )?,
+        }
+        if self.pool_full {
+            writeln!(formatter, "! the pool is full, so writes get OOM: delete keys, or add memory nodes")?;
         }
         if self.repairing {
             writeln!(formatter, "A repair is under way")?;
