@@ -1,6 +1,6 @@
 # Checks of changed tests
 
-## From 513b6629 to 42e9af9a
+## From 513b6629 to d2584656
 
 An independent check, by a model that wrote none of these changes. It read each change to an existing test, script, drill or stage of CI, whether its author had listed it or not.
 
@@ -32,6 +32,7 @@ An independent check, by a model that wrote none of these changes. It read each 
 |---|---|
 | Two audits that replace a memory node | They correct `--pool` before the last restart. Their nodes go through proxies, and with two dead ones the fix of B210 refuses the pool. So a change of the product changed their set-up, and the changelog has its step. `clones.rs` covers a stale `--pool` without proxies. |
 | The fixtures of earlier releases | They run at other ports, so their directory is rewritten first, by `move-memory` or by hand. No test in CI serves one that nothing has touched. The load `rolling` does. |
+| `overload/deferring.rs` and five tests of the rotation, deleted with deferral | That a real node answers long pipelines in order while it holds connections back. The door that replaces it has unit tests and one simulated burst, and no test of real processes. |
 | `replies_for_a_frozen_node…` | A frozen forwarder that is also a member. On replies it is stricter: no `MOVED`, and no second try. |
 
 ### As strict

@@ -16,6 +16,20 @@ The build was 8e39d556 with those two fixes, optimised and with assertions. It l
 
 A storm's events are the starts and ends of faults, so its faults are under half as many. No partition waited over 2 s in either storm, and the audit's longest wait was 1.6 s.
 
+## Again, with the door
+
+This build was a53fe75e with the front of d2584656. It also had early drafts of sliced cycles and of the verdict on free space, so it is no commit of the project.
+
+| Load | Answers | Faults | Wrong |
+|---|---|---|---|
+| `storm cross=1`, TLS and every fault, large values, 110 s, seed 814479624 | 301,494, in 4,672 groups. 2,231 had no outcome, and 695 were abandoned. | 267 events | 0 |
+| `storm gateways=2`, 110 s, seed 519143714 | 2,082,828, in 3,706 groups. The longest wait was 2.0 s. | 297 events | 0 |
+| `impatience` | 166,129, and 1,112 given up | 38 | 0 |
+| `gateways` | 330,324, and the audit's 132,571 | 16 | 0 |
+| `waits node front` | 900: 822 never ran, and 78 ran in time | 30 freezes | 0 |
+
+The scripts of B560 and B561 passed too. Whether the door ever narrowed in these runs was not recorded.
+
 ## Trying to break the rule for given-up writes
 
 - **A late write,** [B560](bugs/B560-hasty-write-lands-late.md): 5 keys of 5 went back, with a time-out of 50 ms. Fixed, but for a front's own short stall. The loads missed it because none gives up in under 100 ms behind a slow command.
@@ -23,4 +37,4 @@ A storm's events are the starts and ends of faults, so its faults are under half
 - **A steady sender waits longer.** After a silence, one that sends over 11 MB a second seldom lets the search catch up, so by the code it can wait until 32 MiB have come, or 3 s.
   At 14 MB a second, one run's longest wait was 0.26 s, and 0.06 s on 513b6629. After a pause of 0.2 s it was 1.2 s on both. Not changed.
 
-**Not exercised:** wrong clocks, relays, full pools, one copy, power cuts, memory nodes that join or leave, Unix sockets, and real networks.
+**Not exercised:** wrong clocks, relays but for three changes in one storm, full pools, one copy, power cuts, memory nodes that join or leave, Unix sockets, and real networks.
