@@ -8,6 +8,7 @@ use futures_util::future::select;
 use tenure_host::{hooks, spawn};
 use tenure_partition::{Error, Partition, Write};
 
+use crate::activity::Step;
 use crate::flight::Flying;
 use crate::keys::entry_of;
 use crate::ownership::{Finished, Ownership};
@@ -24,13 +25,13 @@ const MOST_COMMITS_TO_OVERLAP: usize = 24;
 impl<O: Operation> Ownership<O> {
     /// The task runs after the others that are ready, so the batch holds all that this turn brought.
     pub fn start_committing(self: &Rc<Self>, partition: &Rc<Partition>) {
-        if self.committing.replace(true) {
+        if self.activity.get().is_committing() {
             if self.wants_overlap(partition) {
                 self.progressed.notify();
             }
             return;
         }
-        self.shared.running_commits.update(|commits| commits + 1);
+        self.take_step(Step::BeginCommits);
         let (ownership, partition) = (self.clone(), partition.clone());
         spawn(async move {
             if !ownership.feed.is_known() {
@@ -39,9 +40,7 @@ impl<O: Operation> Ownership<O> {
             while ownership.batches_in_flight() > 0 || ownership.launch() {
                 ownership.commit_oldest(&partition).await;
             }
-            ownership.shared.running_commits.update(|commits| commits - 1);
-            ownership.committing.set(false);
-            ownership.progressed.notify();
+            ownership.take_step(Step::EndCommits);
         });
     }
 
@@ -59,10 +58,10 @@ impl<O: Operation> Ownership<O> {
             Ok(()) => self.acknowledge(partition),
             Err(error) => self.recover_from(error),
         }
-        if self.is_last_batch.get() && self.serving().is_some() && self.batches_in_flight() == 0 {
+        if self.activity.get().is_last_batch() && self.serving().is_some() && self.batches_in_flight() == 0 {
             self.pause();
         }
-        if !self.cycling.get() && partition.tail_urgency().is_due() {
+        if self.activity.get().may_begin_errand() && partition.tail_urgency().is_due() {
             self.start_cycle();
         }
         if self.queues.borrow().bars_puts {
@@ -93,7 +92,7 @@ impl<O: Operation> Ownership<O> {
     fn wants_overlap(&self, partition: &Partition) -> bool {
         self.shared.running_commits.get() <= MOST_COMMITS_TO_OVERLAP
             && partition.takes_follower()
-            && !self.is_last_batch.get()
+            && !self.activity.get().is_last_batch()
             && !self.is_short_of_room()
     }
 

@@ -174,7 +174,10 @@ impl<O: Operation> Ownership<O> {
         self.pause();
         let ownership = self.clone();
         spawn(async move {
-            if !ownership.reaches(now() + DEPARTURE_PATIENCE, || !ownership.committing.get()).await {
+            if !ownership
+                .reaches(now() + DEPARTURE_PATIENCE, || !ownership.activity.get().is_committing())
+                .await
+            {
                 hooks::probe("store: a lost partition left its append behind");
                 ownership.refuse_overdue_by(0);
             }

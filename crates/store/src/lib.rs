@@ -16,10 +16,13 @@
 //! Until its batch is sent an operation has had no effect, so it can be taken back and run again, held, or
 //! refused (`holding`). While puts wait for room in the pool, deletes get batches of their own (`shortage`).
 //!
+//! Commits, cycles and handovers take turns by one state machine (`activity`).
+//!
 //! A write that names its sender leaves its reply in the same batch, and gets that if it is sent again (`receipts`).
 //! An operation may also use the pages of the collections under its keys (`pages`).
 //! An [`Observer`] hears of each key that is saved.
 
+mod activity;
 mod attempt;
 mod batch;
 mod budget;

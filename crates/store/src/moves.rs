@@ -8,6 +8,7 @@ use tenure_host::{Instant, hooks, now, sleep, spawn, timeout};
 use tenure_partition::{Error, Intent, Offer, Partition};
 use tenure_pool::PartitionId;
 
+use crate::activity::Step;
 use crate::ownership::Ownership;
 use crate::{Operation, Standing, Store};
 
@@ -143,8 +144,7 @@ impl<O: Operation> Ownership<O> {
         let stopping = async {
             loop {
                 let receiver = find_receiver().await?;
-                self.cycles_barred.set(true);
-                self.progressed.notify();
+                self.take_step(Step::Bar);
                 if self.stops_by(now() + OFFER_FRESHNESS).await? {
                     return Ok::<_, MoveError>(receiver);
                 }
@@ -152,7 +152,7 @@ impl<O: Operation> Ownership<O> {
             }
         };
         let receiver = stopping.await;
-        self.cycles_barred.set(false);
+        self.take_step(Step::Unbar);
         // S3: from here on this worker stays silent, whatever becomes of the CAS.
         let handed = partition.hand_over(receiver?).await;
         self.depart();
@@ -161,20 +161,21 @@ impl<O: Operation> Ownership<O> {
 
     /// C5: nobody revokes a giver, so it stops answering before it changes the seats. False if it still serves.
     async fn stops_by(self: &Rc<Self>, deadline: Instant) -> Result<bool, MoveError> {
-        let is_between_cycles = self.reaches(deadline, || !self.cycling.get()).await;
+        let is_between_cycles = self.reaches(deadline, || !self.activity.get().has_errand()).await;
         self.serving().ok_or(MoveError::NotServing)?;
         if !is_between_cycles {
             return Ok(false);
         }
-        self.is_last_batch.set(true);
-        self.reaches(deadline, || !self.committing.get()).await;
-        self.is_last_batch.set(false);
+        let is_committing = || self.activity.get().is_committing();
+        self.take_step(Step::LastBatch);
+        self.reaches(deadline, || !is_committing()).await;
+        self.take_step(Step::MoreBatches);
         match self.standing.get() {
-            Standing::Serving if self.committing.get() => return Ok(false),
+            Standing::Serving if is_committing() => return Ok(false),
             Standing::Serving => self.pause(),
             _ => {}
         }
-        self.progressed.until(|| !self.committing.get()).await;
+        self.progressed.until(|| !is_committing()).await;
         Ok(true)
     }
 

@@ -9,6 +9,7 @@ use tenure_host::{Signal, prefetch};
 use tenure_partition::{Error, KeyHash, Partition};
 use tenure_pool::{Moment, PartitionId};
 
+use crate::activity::Activity;
 use crate::batch::Batch;
 use crate::confirmation::{Confirmations, Unconfirmed};
 use crate::feed::Feed;
@@ -47,18 +48,14 @@ pub(crate) struct Ownership<O> {
     pub listings: Cell<u64>,
     /// See [`crate::Store::pool_work`].
     pub pool_work: Cell<u64>,
-    pub committing: Cell<bool>,
-    pub cycling: Cell<bool>,
+    /// Changed only by [`Ownership::take_step`].
+    pub activity: Cell<Activity>,
     /// S49: a full pool has had every segment searched for expired fields.
     pub has_reviewed_all: Cell<bool>,
     /// See [`crate::told_time`].
     pub knows_told_time: Cell<bool>,
     pub lookouts: Lookouts,
     pub resuming: Cell<bool>,
-    /// A handover is waiting for the running cycle, so no other may start.
-    pub cycles_barred: Cell<bool>,
-    /// A handover is waiting for the batch in flight, so the partition pauses when that has ended.
-    pub is_last_batch: Cell<bool>,
     /// Notified when a commit or a cycle ends, when a batch could follow another, and when the standing changes.
     pub progressed: Signal,
 }
@@ -160,14 +157,11 @@ impl<O: Operation> Ownership<O> {
             requests: Cell::new(0),
             listings: Cell::new(0),
             pool_work: Cell::new(0),
-            committing: Cell::new(false),
-            cycling: Cell::new(false),
+            activity: Cell::default(),
             has_reviewed_all: Cell::new(false),
             knows_told_time: Cell::new(false),
             lookouts: Lookouts::default(),
             resuming: Cell::new(false),
-            cycles_barred: Cell::new(false),
-            is_last_batch: Cell::new(false),
             progressed: Signal::default(),
         }
     }

@@ -5,9 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use tenure_host::{next_tick, now, spawn, timeout};
+use tenure_host::{hooks, next_tick, now, spawn, timeout};
 use tenure_partition::{Error, Urgency};
 
+use crate::activity::Step;
 use crate::ownership::Ownership;
 use crate::{Operation, Standing, Store};
 
@@ -48,10 +49,13 @@ impl<O: Operation> Store<O> {
                 }
                 ownership.queues.borrow_mut().lines.excuse_queueing(self.0.shared.tick.get());
                 ownership.refuse_overdue();
+                if hooks::ENABLED {
+                    ownership.check();
+                }
                 let queues = &mut *ownership.queues.borrow_mut();
                 queues.staged.trim();
                 queues.lines.trim();
-                if !ownership.committing.get() {
+                if !ownership.activity.get().is_committing() {
                     queues.flying.trim();
                 }
                 if queues.unconfirmed.jobs.is_empty() {
@@ -120,23 +124,23 @@ impl<O: Operation> Ownership<O> {
     /// C13: a check of copies takes the partition's place for a cycle, but not the worker's: it writes nothing.
     fn start_check(self: &Rc<Self>) {
         let running = &self.shared.running_checks;
-        let may_start = !self.cycling.get() && !self.cycles_barred.get() && running.get() < MOST_CHECKS;
+        let may_start = self.activity.get().may_begin_errand() && running.get() < MOST_CHECKS;
         let Some(partition) = self.serving().filter(|partition| may_start && partition.is_check_due()) else {
             return;
         };
-        self.cycling.set(true);
+        self.take_step(Step::BeginErrand);
         running.update(|running| running + 1);
         let (ownership, partition) = (self.clone(), partition.clone());
         spawn(async move {
             // A check may take long, and the next owner makes its own.
-            let is_wanted_elsewhere = ownership.progressed.until(|| ownership.cycles_barred.get());
+            let is_wanted_elsewhere =
+                ownership.progressed.until(|| ownership.activity.get().is_errand_in_the_way());
             if let Either::Left((Err(error), _)) =
                 select(pin!(partition.check_copies()), pin!(is_wanted_elsewhere)).await
             {
                 tracing::debug!(partition = ownership.id, "a check of copies was put off: {error}");
             }
-            ownership.cycling.set(false);
-            ownership.progressed.notify();
+            ownership.take_step(Step::EndErrand);
             ownership.shared.running_checks.update(|running| running - 1);
         });
     }
@@ -144,12 +148,12 @@ impl<O: Operation> Ownership<O> {
     /// Does nothing unless a cycle is due and there is room for one.
     pub fn start_cycle(self: &Rc<Self>) {
         let running = &self.shared.running_cycles;
-        let may_start = !self.cycling.get() && !self.cycles_barred.get() && self.has_room_to_cycle();
+        let may_start = self.activity.get().may_begin_errand() && self.has_room_to_cycle();
         let Some(partition) = self.serving().filter(|partition| may_start && partition.urgency().is_due())
         else {
             return;
         };
-        self.cycling.set(true);
+        self.take_step(Step::BeginErrand);
         running.update(|running| running + 1);
         let (ownership, partition) = (self.clone(), partition.clone());
         spawn(async move {
@@ -160,8 +164,7 @@ impl<O: Operation> Ownership<O> {
                 Err(error) => tracing::debug!(partition = ownership.id, "a checkpoint was put off: {error}"),
                 Ok(()) => {}
             }
-            ownership.cycling.set(false);
-            ownership.progressed.notify();
+            ownership.take_step(Step::EndErrand);
             ownership.shared.running_cycles.update(|running| running - 1);
             ownership.shared.cycle_ended.notify();
         });
