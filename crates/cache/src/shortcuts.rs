@@ -1,5 +1,7 @@
 //! Per-key pointers, for keys whose index page is not resident.
 
+use std::ops::Range;
+
 use crate::footprint::affordable;
 
 const WAYS: usize = 8;
@@ -27,7 +29,7 @@ impl Set {
 
 /// One partition's shortcuts. A shortcut only nominates: two keys can share a tag, so the caller must
 /// compare the full key in the record that it finds.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Shortcuts {
     sets: Box<[Set]>,
 }
@@ -85,9 +87,9 @@ impl Shortcuts {
         size_of_val(&*self.sets)
     }
 
-    /// Rewrites every payload, and drops the shortcuts for which `moved` returns `None`.
-    pub fn retarget(&mut self, mut moved: impl FnMut(u64) -> Option<u64>) {
-        for set in &mut self.sets {
+    /// Rewrites every payload in these of its `bytes`, and drops the shortcuts for which `moved` returns `None`.
+    pub fn retarget(&mut self, bytes: Range<usize>, mut moved: impl FnMut(u64) -> Option<u64>) {
+        for set in &mut self.sets[bytes.start / size_of::<Set>()..bytes.end / size_of::<Set>()] {
             let old = std::mem::take(set).0.into_iter().filter(|&entry| entry != EMPTY);
             let kept = old.filter_map(|entry| Some(entry & !PAYLOAD_MASK | moved(entry & PAYLOAD_MASK)?));
             set.0.iter_mut().zip(kept).for_each(|(way, entry)| *way = entry);

@@ -67,7 +67,9 @@ fn a_narrow_range_of_hashes_uses_the_whole_table() {
 #[test]
 fn retargeting_moves_some_and_drops_the_rest() {
     let mut shortcuts = filled(4096, 1..100);
-    shortcuts.retarget(|payload| (payload % 2 == 0).then_some(payload + 1000));
+    for bytes in [0..100, 100..shortcuts.bytes()] {
+        shortcuts.retarget(bytes, |payload| (payload % 2 == 0).then_some(payload + 1000));
+    }
     for key in 1..100 {
         assert_eq!(shortcuts.get(hash(key)), (key % 2 == 0).then_some(key + 1000));
     }

@@ -20,6 +20,7 @@
 //! append at a time on a partition, and at most one cycle or handover.
 
 mod authority;
+mod background;
 mod check;
 mod copies;
 mod cycle;
@@ -39,6 +40,7 @@ mod segments;
 mod space;
 
 pub use authority::{Intent, Offer, Offering, SeatState, read_seats};
+pub use background::{Pacer, Timing};
 pub use check::{Report, SpaceReport, check};
 pub use copies::{
     Need, Progress, RepairError, Wholeness, cancel_repair, capacity_without_a_zone, declare_lost, drain,

@@ -16,7 +16,7 @@ use crate::index::Index;
 use crate::log::Log;
 use crate::segments::Segments;
 use crate::space::{Demand, Space};
-use crate::{Counters, Error, KeyHash, Limits};
+use crate::{Counters, Error, KeyHash, Limits, Pacer, Timing};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Value {
@@ -56,11 +56,17 @@ impl Site {
         self.repair_pace.is_hurried(now())
     }
 
-    /// Clients have lately been served, so repair must leave room for them.
+    /// Clients have lately been served, so background work must leave room for them.
     pub fn note_requests(&self) {
+        self.segments.background.note_requests();
         let (pool, time_busy) = (&self.segments.pool, tenure_host::time_busy());
         let service = Service { waits: pool.take_waits(), time_busy, is_repairing: pool.is_repair_wanted() };
         self.repair_pace.note_requests(now(), service);
+    }
+
+    /// For a job in the background (S174).
+    pub fn pacer<'a>(&'a self, timing: &'a dyn Fn() -> Timing) -> Pacer<'a> {
+        self.segments.background.pacer(timing)
     }
 
     pub fn hash(&self, key: &[u8]) -> KeyHash {

@@ -12,7 +12,7 @@ use futures_channel::oneshot;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tenure_host::{hooks, sleep};
-use tenure_partition::{Overdue, Partition, Review};
+use tenure_partition::{Overdue, Partition, Review, Timing};
 use tenure_pool::PartitionId;
 
 use crate::job::{Chore, Touch, Work};
@@ -22,7 +22,8 @@ use crate::{Operation, Outcome, Store};
 const ROUND_PAUSE: Duration = Duration::from_millis(250);
 const BEHIND_MS: u64 = 500;
 const MOST_BYTES_AT_ONCE: usize = 8 << 20;
-const MOST_KEYS_AT_ONCE: usize = 4096;
+const REVIEWED_BYTES_PER_SLICE: usize = 128 << 10;
+const KEYS_PER_SLICE: usize = 256;
 /// Each may be a costly job, and those share their room with clients'.
 const TIDIED_AT_ONCE: usize = 32;
 /// What reading a segment costs, unless deletions pay for it.
@@ -111,13 +112,21 @@ impl<O: Operation> Store<O> {
     /// Returns whether any of the segments has been dealt with.
     async fn expire(&self, due: &[(PartitionId, Rc<Partition>, Overdue)], pace: &mut Pace) -> bool {
         let now_ms = self.clock().time().earliest_ms;
-        let mut reviews =
-            join_all(due.iter().map(|(_, partition, overdue)| partition.review(*overdue, now_ms))).await;
+        let is_behind = due.iter().any(|(.., overdue)| overdue.since_ms + BEHIND_MS < now_ms);
+        let (site, segment_bytes) = (&self.0.shared.site, pace.segment_bytes);
+        let timing = || Timing::late_if(is_behind || site.is_tight());
+        let pacer = site.pacer(&timing);
+        let review = async |(_, partition, overdue): &(_, Rc<Partition>, _)| {
+            pacer.take_all(segment_bytes, REVIEWED_BYTES_PER_SLICE).await?;
+            partition.review(*overdue, now_ms).await
+        };
+        let mut reviews = join_all(due.iter().map(review)).await;
         let mut conclusive = Vec::from_iter(reviews.iter().map(Result::is_ok));
         let suspects = Vec::from_iter(reviews.iter().enumerate().flat_map(|(place, review)| {
             review.iter().flat_map(move |review| review.suspects.iter().map(move |suspect| (place, suspect)))
         }));
-        for some in suspects.chunks(MOST_KEYS_AT_ONCE) {
+        let mut rest = &suspects[..];
+        while let Some(some) = pacer.next(&mut rest, KEYS_PER_SLICE).await.expect("it is never abandoned") {
             // A partition that has failed would only be waited for again.
             let some = Vec::from_iter(some.iter().filter(|&&(place, _)| conclusive[place]));
             let touches = some.iter().map(|(place, (key, _))| self.touch(due[*place].0, key.clone()));
@@ -139,7 +148,6 @@ impl<O: Operation> Store<O> {
                 partition.conclude_review(review, conclusive, self.clock().time().earliest_ms);
             }
         }
-        let is_behind = due.iter().any(|(.., overdue)| overdue.since_ms + BEHIND_MS < now_ms);
         let pause = pace.note_reads(due.len(), is_behind);
         if !pause.is_zero() {
             sleep(pause).await;

@@ -135,7 +135,7 @@ impl<O: Operation> Store<O> {
 }
 
 impl<O: Operation> Ownership<O> {
-    /// However long a cycle or an append takes, the keys are served until both have ended.
+    /// However long a cycle takes to end or be abandoned, and an append to end, the keys are served meanwhile.
     async fn give(
         self: &Rc<Self>,
         partition: &Partition,

@@ -157,7 +157,7 @@ impl<O: Operation> Ownership<O> {
         running.update(|running| running + 1);
         let (ownership, partition) = (self.clone(), partition.clone());
         spawn(async move {
-            match partition.cycle().await {
+            match partition.cycle_unless(|| ownership.activity.get().is_errand_in_the_way()).await {
                 Err(damage @ Error::Damaged { .. }) if partition.confirm_now().await.is_ok() => {
                     tracing::error!("{damage}")
                 }

@@ -18,7 +18,7 @@ use super::Recovery;
 use super::quorum::{Held, Sighting, gather, greatest_epoch, look_again, read_root};
 use crate::format::root::Root;
 use crate::format::seat::{Bid, OFFER_AT, OFFER_BYTES, Promise, Seat, decode_offer, encode_offer};
-use crate::{Error, Partition, Site};
+use crate::{Error, Partition, Site, Timing};
 
 /// The keys are not served from the giver's last answer until the receiver has noticed, so it keeps to this period, or
 /// half a commit, for as long as a giver may take to read the plan and end a cycle.
@@ -35,6 +35,8 @@ const OTHER_PROMISES: Duration = Duration::from_millis(500);
 /// The longest that a giver takes to move its promises.
 const GIVING: Duration = Duration::from_secs(2);
 const PRELOAD_ATTEMPTS: usize = 3;
+/// A preload that has taken this long is late: the giver's next checkpoint would make it begin again.
+const UNHURRIED_PRELOAD: Duration = Duration::from_millis(50);
 
 /// A partition's pointers, loaded while its owner still serves it.
 pub struct Offering {
@@ -71,12 +73,18 @@ impl Site {
         room: impl Fn(usize) -> usize,
     ) -> Result<Offering, Error> {
         let (segments, pool) = (&self.segments, &self.segments.pool);
+        let asked_at = now();
+        let timing = || Timing::late_if(asked_at.elapsed() > UNHURRIED_PRELOAD);
+        let pacer = self.pacer(&timing);
         let preload = async |root| {
+            // A plan brings many partitions at once.
+            pacer.take(1, 1).await?;
             let (mut recovery, began) = (Recovery::begin(segments, id, root).await?, now());
             if recovery.follow(segments, root).await.is_err() {
                 recovery = Recovery::read_ahead(segments, id, root).await?;
             }
-            recovery.checkpoint.load_pages_up_to(segments, room(recovery.checkpoint.page_bytes())).await?;
+            let bytes = room(recovery.checkpoint.page_bytes());
+            recovery.checkpoint.load_pages_up_to(segments, bytes, &pacer).await?;
             // What is left to read when the offer is accepted keeps the keys waiting.
             if began.elapsed() > FOLLOWING {
                 _ = recovery.follow(segments, read_root(pool, id).await?.0).await;

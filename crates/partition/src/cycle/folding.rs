@@ -11,13 +11,13 @@ use tenure_pool::{Lane, MemberId, Members, PoolError};
 
 use super::resolve::Draft;
 use super::spool::Spool;
-use super::survivors::{Rows, Survivors, live_records};
+use super::survivors::{BYTES_PER_SLICE, Rows, Survivors, live_records};
 use super::victims::Victims;
 use crate::format::binder::{Binder, Contents};
 use crate::format::manifest::Holding;
 use crate::format::place::{Pointer, SegmentCopy};
 use crate::format::record::Record;
-use crate::{Error, Partition};
+use crate::{Error, Pacer, Partition};
 
 /// Bounds the time for which one read holds up requests.
 const BYTES_AT_ONCE: usize = 256 << 10;
@@ -42,9 +42,10 @@ impl Partition {
         draft: &mut Draft,
         victims: &Victims,
         member: MemberId,
+        pacer: &Pacer<'_>,
     ) -> Result<Survivors, Error> {
         let (segments, size) = (self.segments(), self.segments().geometry.segment_bytes);
-        let live = live_records(draft, &victims.slots).await;
+        let live = live_records(draft, &victims.slots, pacer).await?;
         let mut holders = Vec::<(SegmentCopy, Vec<&[Live]>)>::new();
         for of_row in live.chunk_by(|left, right| left.0.slot == right.0.slot) {
             let copy = draft.locate(of_row[0].0).segment.copy_on(member).expect("victims are on one pair");
@@ -56,6 +57,7 @@ impl Partition {
         let (binders, rows, moved) = Default::default();
         let mut folding = Folding { partition: self, member, draft, binders, rows, moved };
         for holders in holders.chunks(BYTES_AT_ONCE.div_ceil(size)) {
+            pacer.take_all(holders.len() * size, BYTES_PER_SLICE).await?;
             let reads =
                 holders.iter().map(|(copy, _)| segments.read_span(copy.holder(), 0, size, Lane::Bulk));
             let all_bytes = self.unless_it_lags(Some(member), try_join_all(reads)).await??;

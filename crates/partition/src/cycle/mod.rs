@@ -6,7 +6,8 @@
 //! 4. [`packing`]: encode the new pages and manifest.
 //! 5. [`publish`]: write survivors, pages and manifest; commit them by a new root; free what is left.
 //!
-//! Appends and lookups go on meanwhile. Until the root changes, nothing that a cycle wrote counts (S7).
+//! Appends and lookups go on meanwhile. Until the root changes, nothing that a cycle wrote counts (S7), so it can be
+//! abandoned. Each step takes its time from the worker's [scheduler](crate::background).
 
 mod allowance;
 mod debt;
@@ -16,12 +17,14 @@ mod packing;
 mod publish;
 mod resolve;
 mod room;
+mod shortcuts;
 mod spool;
 mod survivors;
 mod terms;
 mod urgency;
 mod victims;
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -40,7 +43,7 @@ use crate::format::root::LogPosition;
 use crate::index::{Checkpoint, Inherited, Pins, Tail};
 use crate::log::Chain;
 use crate::segments::{Cursor, RETRY_PAUSE};
-use crate::{Error, Partition};
+use crate::{Error, Partition, Timing};
 
 /// What one cycle leaves for the next.
 pub(crate) struct Cleaner {
@@ -145,7 +148,12 @@ struct Snapshot {
 impl Partition {
     /// Runs one cycle. It must not be dropped before it ends.
     pub async fn cycle(&self) -> Result<(), Error> {
-        self.cycle_after_loss(None).await
+        self.cycle_unless(|| false).await
+    }
+
+    /// S176: a cycle that `is_in_the_way` ends at its next slice, unless it is late or has sent its root.
+    pub async fn cycle_unless(&self, is_in_the_way: impl Fn() -> bool) -> Result<(), Error> {
+        self.cycle_after_loss(None, &is_in_the_way).await
     }
 
     /// S10: in a full pool, the partitions' cycles take turns at the reserve. A tool has no later cycle, so it waits.
@@ -153,7 +161,7 @@ impl Partition {
         const SPACE_PATIENCE: Duration = Duration::from_secs(5);
         let deadline = now() + SPACE_PATIENCE;
         loop {
-            match self.cycle_after_loss(losses).await {
+            match self.cycle_after_loss(losses, &|| false).await {
                 Err(Error::Full) if now() < deadline => sleep(RETRY_PAUSE).await,
                 outcome => return outcome,
             }
@@ -161,7 +169,11 @@ impl Partition {
     }
 
     /// After `losses`, only the values that can be read whole are kept.
-    async fn cycle_after_loss(&self, losses: Option<&Losses>) -> Result<(), Error> {
+    async fn cycle_after_loss(
+        &self,
+        losses: Option<&Losses>,
+        is_in_the_way: &dyn Fn() -> bool,
+    ) -> Result<(), Error> {
         let (began, is_repair) = (now(), self.is_repair_due());
         if is_repair {
             hooks::probe("repair: a cycle began");
@@ -170,7 +182,17 @@ impl Partition {
             self.authority.close_run();
         }
         self.give_back_log_segment().await;
-        let mut copied = 0;
+        let lacks_copies = is_repair && self.site.is_repair_hurried() || self.awaits_index();
+        let was_late = Cell::new(None);
+        let timing = || match if lacks_copies { Some("copies") } else { self.lateness() } {
+            Some(why) => {
+                was_late.set(Some(why));
+                Timing::Late
+            }
+            None if is_in_the_way() => Timing::Abandoned,
+            None => Timing::InTime,
+        };
+        let (pacer, mut copied) = (self.site.pacer(&timing), 0);
         let outcome = async {
             let snapshot = self.snapshot();
             // With no log to shorten, a cycle that sat out would only borrow what deletes are waiting for.
@@ -178,16 +200,18 @@ impl Partition {
                 let mut cleaner = self.cleaner.borrow_mut();
                 cleaner.sat_out |= cleaner.failure == Some(Error::Full);
             }
-            let mut draft = self.resolve(&snapshot).await?;
+            let mut draft = self.resolve(&snapshot, &pacer).await?;
             self.cleaner.borrow_mut().met_unreadable |= draft.unreadable;
             if let Some(losses) = losses {
                 Box::pin(self.drop_losses(&mut draft, losses)).await?;
             }
             let mut promise = None;
-            let survivors = self.copy_survivors(&snapshot, &mut draft, &mut promise).await?;
+            let survivors = self.copy_survivors(&snapshot, &mut draft, &mut promise, &pacer).await?;
             copied = survivors.moved.iter().map(|(from, _)| from.length() as u64).sum();
             let garbage_bytes = survivors.garbage_bytes;
-            self.publish_checkpoint(&snapshot, draft, survivors).await.inspect(|()| self.repay(garbage_bytes))
+            self.publish_checkpoint(&snapshot, draft, survivors, &pacer)
+                .await
+                .inspect(|()| self.repay(garbage_bytes))
         };
         self.site.space.cycles.update(|cycles| cycles + 1);
         let outcome = outcome.await;
@@ -199,7 +223,12 @@ impl Partition {
         if is_repair {
             self.site.repair_pace.note_cycle(began, copied, now());
         }
-        self.cleaner.borrow_mut().note_end(outcome.clone().err());
+        tracing::debug!(partition = self.id, took = ?began.elapsed(), late = was_late.get(), "a cycle ended");
+        if outcome == Err(Error::ABANDONED) {
+            hooks::probe("cycle: a move abandoned it");
+        } else {
+            self.cleaner.borrow_mut().note_end(outcome.clone().err());
+        }
         outcome
     }
 
@@ -210,7 +239,7 @@ impl Partition {
             if snapshot.records == 0 {
                 return Ok(snapshot.checkpoint.manifest.keys.visible.into());
             }
-            match self.tally(&snapshot).await? {
+            match self.tally(&snapshot, &self.site.pacer(&|| Timing::Late)).await? {
                 draft
                     if draft.unreadable
                         && !Rc::ptr_eq(&snapshot.checkpoint, &self.index.borrow().checkpoint) =>

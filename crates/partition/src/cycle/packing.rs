@@ -1,21 +1,20 @@
 //! Encoding a draft as pages and a manifest.
 
 use bytes::{Bytes, BytesMut};
-use tenure_host::next_turn;
 use zerocopy::IntoBytes;
 
 use super::Snapshot;
 use super::resolve::Draft;
 use super::spool::Spool;
-use crate::Partition;
 use crate::format::header::HEADER_BYTES;
 use crate::format::manifest::{Holding, KeyCounts, Manifest, PageRef};
-use crate::format::page::{self, Entry};
+use crate::format::page::{self, Entry, PAGE_ENTRIES};
 use crate::format::place::{Location, Place, StoredLocation, UNIT};
 use crate::format::record::{Head, Kind, MARKER_BYTES};
 use crate::segments::Cursor;
+use crate::{Error, Pacer, Partition};
 
-const PAGES_PER_TURN: usize = 64;
+const ENTRIES_PER_SLICE: usize = 24 * PAGE_ENTRIES;
 
 /// The new pages, and room for the manifest, packed but with no segments yet.
 pub(super) struct Packed {
@@ -41,7 +40,8 @@ impl Partition {
         draft: &mut Draft,
         renumbered: &[Option<u32>],
         binders: usize,
-    ) -> Packed {
+        pacer: &Pacer<'_>,
+    ) -> Result<Packed, Error> {
         let size = self.segments().geometry.segment_bytes;
         let old = &snapshot.checkpoint;
         // An index that straddles two segments would hold both.
@@ -59,7 +59,8 @@ impl Partition {
         };
         let (head, mut entries) = (Head::new(Kind::Page, &[]), Vec::new());
         let most_bytes = size - HEADER_BYTES - MARKER_BYTES - head.record_length(0) - UNIT;
-        for (number, drafted) in page::paginate(&draft.entries, most_bytes).enumerate() {
+        for drafted in page::paginate(&draft.entries, most_bytes) {
+            pacer.take_all(drafted.len(), ENTRIES_PER_SLICE).await?;
             drafted.clone_into(&mut entries);
             for entry in &mut entries {
                 entry.pointer.slot =
@@ -77,9 +78,6 @@ impl Partition {
                 unit: (offset / UNIT) as u16,
                 length,
             });
-            if (number + 1) % PAGES_PER_TURN == 0 {
-                next_turn().await;
-            }
         }
         draft.entries = Vec::new();
 
@@ -90,7 +88,7 @@ impl Partition {
             output.extend_from_slice(&blank);
             packed.parts.push((run, offset, part.len()));
         }
-        packed
+        Ok(packed)
     }
 }
 

@@ -2,8 +2,9 @@
 
 use std::rc::Rc;
 
-use futures_util::future::try_join_all;
-use rustc_hash::{FxHashMap, FxHashSet};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashSet;
+use tenure_cache::Shortcuts;
 use tenure_host::hooks;
 use tenure_pool::Lane;
 
@@ -11,14 +12,14 @@ use super::Snapshot;
 use super::resolve::Draft;
 use super::survivors::Survivors;
 use crate::format::manifest::{Holding, Manifest};
-use crate::format::place::{Pointer, Segment, SegmentCopy};
+use crate::format::place::{Segment, SegmentCopy};
 use crate::index::Checkpoint;
 use crate::segments::{Cursor, Piece, Written};
 use crate::space::Claimed;
-use crate::{Error, Partition};
+use crate::{Error, Pacer, Partition};
 
-/// Following more would hold up the turn, so the shortcuts are dropped instead.
-const MOST_MOVES: usize = 200_000;
+/// With both copies.
+const SENT_BYTES_PER_SLICE: usize = 128 << 10;
 
 impl Snapshot {
     /// S8: the segments of the old checkpoint and log that are not `needed`. That of the new replay point
@@ -62,6 +63,7 @@ impl Partition {
         snapshot: &Snapshot,
         mut draft: Draft,
         survivors: Survivors,
+        pacer: &Pacer<'_>,
     ) -> Result<(), Error> {
         let is_live = |holding: &Holding| holding.live_bytes > 0;
         let mut rows = 0..;
@@ -70,7 +72,9 @@ impl Partition {
         let mut binders =
             snapshot.checkpoint.manifest.binders_of(draft.table.iter().filter(|holding| is_live(holding)));
         let new_binders = survivors.folded_on().map_or(0, |_| survivors.spool.new_segments());
-        let mut packed = self.pack(snapshot, &mut draft, &renumbered, binders.len() + new_binders).await;
+        let mut packed =
+            self.pack(snapshot, &mut draft, &renumbered, binders.len() + new_binders, pacer).await?;
+        let shortcuts = self.next_shortcuts(&draft, &survivors, &renumbered, pacer).await?;
 
         let kept = draft.table.iter().filter(|holding| is_live(holding)).map(|holding| holding.segment);
         let dead = snapshot.unneeded(kept.chain(packed.spool.open().map(|open| open.segment)).collect());
@@ -96,7 +100,7 @@ impl Partition {
         self.cleaner.borrow_mut().pages = None;
         let is_used = |open: &Cursor| survivors.pair.as_ref().is_some_and(|pair| open.segment.is_on(pair));
         self.cleaner.borrow_mut().survivors.retain(|open| !is_used(open));
-        self.unless_it_lags(folded_on, self.write_pieces(pieces)).await??;
+        self.unless_it_lags(folded_on, self.write_pieces(pieces, pacer)).await??;
         if hooks::sabotaged("S8.early") {
             self.site.space.free(dead.clone(), self.epoch());
         }
@@ -118,9 +122,7 @@ impl Partition {
         let checkpoint = Checkpoint::new(self.id, manifest, manifest_parts, packed.page_bytes);
         let dead = snapshot.unneeded(checkpoint.segments().collect());
         self.keep_open(survivors_end.filter(|_| folded_on.is_none()), pages_end, &dead);
-        let moves =
-            draft.replaced.iter().copied().chain(survivors.moved.iter().map(|&(from, to)| (from, Some(to))));
-        self.install(snapshot, checkpoint, moves, &renumbered);
+        self.install(snapshot, checkpoint, shortcuts);
         tracing::debug!(
             partition = self.id,
             logged = snapshot.records,
@@ -168,7 +170,7 @@ impl Partition {
     }
 
     /// S7 and C10: a root may name these only once this has returned, and so both copies have them all.
-    async fn write_pieces(&self, pieces: Vec<Piece>) -> Result<(), Error> {
+    async fn write_pieces(&self, pieces: Vec<Piece>, pacer: &Pacer<'_>) -> Result<(), Error> {
         let segments = self.segments();
         let write = async |piece: &Piece| {
             self.site.space.check_choice(self.id, &piece.at.segment.members())?;
@@ -184,7 +186,12 @@ impl Partition {
                 Written::Refused | Written::Disputed => Err(Error::Deposed),
             }
         };
-        try_join_all(pieces.iter().map(write)).await.map(drop)
+        // Sent together, they would hold up this worker, and then the commits at each memory node and on its disk.
+        let in_turn = async |piece| {
+            let Piece { bytes, .. }: &Piece = piece;
+            pacer.take_all(bytes.len(), SENT_BYTES_PER_SLICE).await.map(|()| piece)
+        };
+        stream::iter(&pieces).then(in_turn).try_for_each_concurrent(None, write).await
     }
 
     /// Whether more pages may be written in a segment that an earlier cycle left room in.
@@ -205,13 +212,7 @@ impl Partition {
 
     /// Switches lookups to a committed checkpoint. S7: a key that was written since the snapshot stays in the
     /// tail, so the copy that the cleaner made of its old value is never used.
-    fn install(
-        &self,
-        snapshot: &Snapshot,
-        checkpoint: Checkpoint,
-        moves: impl Iterator<Item = (Pointer, Option<Pointer>)>,
-        renumbered: &[Option<u32>],
-    ) {
+    fn install(&self, snapshot: &Snapshot, checkpoint: Checkpoint, mut shortcuts: Shortcuts) {
         let (index, log) = (&mut *self.index.borrow_mut(), &mut *self.log.borrow_mut());
         assert!(
             Rc::ptr_eq(&index.checkpoint, &snapshot.checkpoint),
@@ -229,18 +230,7 @@ impl Partition {
         log.chain.start_at(snapshot.chain.open_slot(), snapshot.end.segment);
         log.end.segment = log.chain.open().segment;
         log.records -= snapshot.records;
-
-        // S6: a shortcut counts only for its own checkpoint, so each one follows its record or is dropped.
-        if index.shortcuts.bytes() > 0 {
-            let moves: Option<FxHashMap<_, _>> = (moves.size_hint().0 <= MOST_MOVES).then(|| moves.collect());
-            index.shortcuts.retarget(|packed| {
-                let (moves, mut pointer) = (moves.as_ref()?, Pointer::unpack(packed));
-                // A key's new record may itself have been moved.
-                while let Some(&next) = moves.get(&pointer).filter(|_| !hooks::sabotaged("S6.shortcut")) {
-                    pointer = next?;
-                }
-                Pointer { slot: renumbered[pointer.slot as usize]?, ..pointer }.pack()
-            });
-        }
+        shortcuts.resize(index.shortcuts.bytes());
+        index.shortcuts = shortcuts;
     }
 }

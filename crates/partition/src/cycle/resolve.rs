@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tenure_host::{TimeSlice, hooks, next_turn};
+use tenure_host::hooks;
 
 use super::Snapshot;
 use crate::format::footer::Listing;
@@ -13,10 +13,12 @@ use crate::format::page::{Entry, PAGE_ENTRIES};
 use crate::format::place::{Location, Pointer};
 use crate::format::record::{Kind, Record};
 use crate::index::{Newest, PAGES_AT_ONCE};
-use crate::{Error, Partition};
+use crate::{Error, Pacer, Partition};
 
-/// Bounds the memory that heads pin, and the time between two turns.
+/// Bounds the memory that heads pin.
 const HEADS_AT_ONCE: usize = 512;
+const PAGES_PER_SLICE: usize = 24;
+const GROUPS_PER_SLICE: usize = 256;
 
 /// The next checkpoint while it is being made.
 pub(super) struct Draft {
@@ -72,16 +74,16 @@ struct Merge<'a> {
 }
 
 impl Partition {
-    pub(super) async fn resolve(&self, snapshot: &Snapshot) -> Result<Draft, Error> {
+    pub(super) async fn resolve(&self, snapshot: &Snapshot, pacer: &Pacer<'_>) -> Result<Draft, Error> {
         let pages = snapshot.checkpoint.manifest.pages.len();
         // More than is usually needed, so that it never has to be moved.
         let entries = Vec::with_capacity(pages * (PAGE_ENTRIES + 4) + snapshot.records);
-        self.merge(snapshot, entries, |_| ()).await
+        self.merge(snapshot, entries, |_| (), pacer).await
     }
 
     /// A draft that is good only for its number of keys, and takes little memory.
-    pub(super) async fn tally(&self, snapshot: &Snapshot) -> Result<Draft, Error> {
-        self.merge(snapshot, Vec::new(), |draft| draft.entries.clear()).await
+    pub(super) async fn tally(&self, snapshot: &Snapshot, pacer: &Pacer<'_>) -> Result<Draft, Error> {
+        self.merge(snapshot, Vec::new(), |draft| draft.entries.clear(), pacer).await
     }
 
     /// Takes a few old pages at a time, with the part of the log whose hashes belong there.
@@ -90,26 +92,29 @@ impl Partition {
         snapshot: &Snapshot,
         entries: Vec<Entry>,
         after_each: impl Fn(&mut Draft),
+        pacer: &Pacer<'_>,
     ) -> Result<Draft, Error> {
-        let (pages, time_slice) = (&snapshot.checkpoint.manifest.pages, TimeSlice::default());
+        let pages = &snapshot.checkpoint.manifest.pages;
         // S5: such an entry must outlive its own key, or the others would read as absent.
         let met_unreadable = self.cleaner.borrow().met_unreadable;
-        if pages.len() > PAGES_AT_ONCE {
-            // Copying so long a tail, after the last cycle installed it, was enough for one turn.
-            next_turn().await;
-        }
-        let tail = snapshot.tail.by_hash();
+        let tail = snapshot.tail.by_hash(pacer).await?;
         let tail = tail.map(|newest| Newest { had_value: newest.had_value && !met_unreadable, ..newest });
         let (mut tail, mut inherited) = (tail.peekable(), snapshot.inherited.all());
         let mut merge = Merge::new(self, snapshot, entries);
         let mut first = 0;
         loop {
-            let end = snapshot.checkpoint.pages_from(first, PAGES_AT_ONCE).end;
-            (merge.old, merge.copied) = (snapshot.checkpoint.entries(self.segments(), first..end).await?, 0);
+            let count = pacer.take(PAGES_AT_ONCE.min(pages.len() - first), PAGES_PER_SLICE).await?;
+            let end = snapshot.checkpoint.pages_from(first, count).end;
+            merge.old.clear();
+            merge.copied = 0;
+            snapshot.checkpoint.decode_into(self.segments(), first..end, &mut merge.old).await?;
             let belongs = |hash: u32| pages.get(end).is_none_or(|next| hash < next.first_hash);
             let tail: Vec<_> = std::iter::from_fn(|| tail.next_if(|newest| belongs(newest.hash))).collect();
             let inherited = take_while(&mut inherited, |(_, listing)| belongs(listing.hash()));
-            for groups in group_by_hash(&tail, inherited, &merge.old).chunks(HEADS_AT_ONCE) {
+            let mut rest = &group_by_hash(&tail, inherited, &merge.old)[..];
+            while !rest.is_empty() {
+                let count = pacer.take(rest.len().min(HEADS_AT_ONCE), GROUPS_PER_SLICE).await?;
+                let groups = rest.split_off(..count).expect("they were counted");
                 let unclear = groups.iter().filter(|group| !group.is_plain());
                 let locations: Vec<_> = unclear.flat_map(|group| merge.locations(group)).collect();
                 let heads = self.segments().read_heads(self.id, &locations).await?;
@@ -118,9 +123,6 @@ impl Partition {
                     merge.add(group, &mut heads);
                 }
                 hooks::spend(hooks::Work::Merge, groups.len());
-                if time_slice.is_over() {
-                    next_turn().await;
-                }
             }
             merge.copy_old_until(merge.old.len());
             hooks::spend(hooks::Work::Entry, merge.old.len());

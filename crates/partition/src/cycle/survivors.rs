@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use tenure_host::{TimeSlice, hooks, next_turn};
+use tenure_host::hooks;
 use tenure_pool::{Lane, MemberId, Members};
 
 use super::Snapshot;
@@ -14,12 +14,15 @@ use crate::format::place::{Place, Pointer, Segment};
 use crate::format::record::{self, Record};
 use crate::segments::Cursor;
 use crate::space::Promise;
-use crate::{Error, Partition};
+use crate::{Error, Pacer, Partition};
 
-// Bound the buffers on both sides, and the time for which one read holds up requests. A usual cycle takes one round trip.
-const RECORDS_AT_ONCE: usize = 2048;
-const RECORDS_AT_ONCE_BYTES: usize = 1 << 20;
-const ENTRIES_AT_ONCE: usize = 64 << 10;
+pub(super) const BYTES_PER_SLICE: usize = 64 << 10;
+/// A smaller record costs as much to copy as one of this size.
+const LEAST_COST_BYTES: usize = 512;
+/// Bounds the buffers on both sides, and the time for which one read holds up requests.
+const BYTES_AT_ONCE: usize = 1 << 20;
+const SEARCHED_PER_SLICE: usize = 64 << 10;
+const SORTED_PER_SLICE: usize = 8 << 10;
 
 pub(super) struct Survivors {
     pub spool: Spool,
@@ -47,6 +50,7 @@ impl Partition {
         snapshot: &Snapshot,
         draft: &mut Draft,
         promise: &mut Option<Promise>,
+        pacer: &Pacer<'_>,
     ) -> Result<Survivors, Error> {
         let is_sound = |&open: &Cursor| {
             !self.segments().has_restarted(open)
@@ -76,7 +80,7 @@ impl Partition {
             *promise = Some(self.site.space.promise_room());
         }
         if let Some(member) = victims.folded_on {
-            return Box::pin(self.fold(draft, &victims, member)).await;
+            return Box::pin(self.fold(draft, &victims, member, pacer)).await;
         }
         let source = victims.slots.first().map(|&slot| draft.table[slot as usize].segment.members());
         let pair = source.as_ref().and_then(|source| self.site.space.pair_for_survivors(self.id, source));
@@ -93,16 +97,18 @@ impl Partition {
             garbage_bytes: victims.garbage_bytes,
         };
 
-        let live = live_records(draft, &victims.slots).await;
-        let mut rest = &live[..];
+        let live = live_records(draft, &victims.slots, pacer).await?;
+        let cost = |(pointer, _): &(Pointer, _)| pointer.length().max(LEAST_COST_BYTES);
+        let (mut rest, mut rest_bytes) = (&live[..], live.iter().map(cost).sum::<usize>());
         while !rest.is_empty() {
-            let mut bytes = 0;
-            let within_bound = |(pointer, _): &&(Pointer, _)| {
-                bytes += pointer.length();
-                bytes <= RECORDS_AT_ONCE_BYTES
+            let (most, mut bytes) = (pacer.take(rest_bytes.min(BYTES_AT_ONCE), BYTES_PER_SLICE).await?, 0);
+            let within_bound = |record: &&_| {
+                bytes += cost(record);
+                bytes <= most
             };
-            let count = rest.iter().take(RECORDS_AT_ONCE).take_while(within_bound).count();
+            let count = rest.iter().take_while(within_bound).count().max(1);
             let batch = rest.split_off(..count).expect("they were counted");
+            rest_bytes -= batch.iter().map(cost).sum::<usize>();
             let positions: Vec<_> = batch.iter().map(|&(_, position)| position as usize).collect();
             self.copy_records(draft, &positions, &mut survivors).await?;
         }
@@ -149,30 +155,29 @@ impl Partition {
 }
 
 /// With their positions in the draft. Oldest victims first, so that records of one age stay together.
-pub(super) async fn live_records(draft: &Draft, victims: &[u32]) -> Vec<(Pointer, u32)> {
-    let (mut by_slot, time_slice) = (vec![None; draft.table.len()], TimeSlice::default());
+pub(super) async fn live_records(
+    draft: &Draft,
+    victims: &[u32],
+    pacer: &Pacer<'_>,
+) -> Result<Vec<(Pointer, u32)>, Error> {
+    let mut by_slot = vec![None; draft.table.len()];
     victims.iter().for_each(|&slot| by_slot[slot as usize] = Some(Vec::new()));
-    let chunks = draft.entries.chunks(ENTRIES_AT_ONCE).take_while(|_| !victims.is_empty());
-    for (entries, first) in chunks.zip((0..).step_by(ENTRIES_AT_ONCE)) {
-        for (entry, position) in entries.iter().zip(first..) {
+    let (mut rest, mut positions) = (if victims.is_empty() { &[] } else { &draft.entries[..] }, 0..);
+    while let Some(entries) = pacer.next(&mut rest, SEARCHED_PER_SLICE).await? {
+        for (entry, position) in entries.iter().zip(&mut positions) {
             if let Some(live) = &mut by_slot[entry.pointer.slot as usize] {
                 live.push((entry.pointer, position));
             }
-        }
-        if time_slice.is_over() {
-            next_turn().await;
         }
     }
     let (mut victims, mut all) = (victims.to_vec(), Vec::new());
     victims.sort_unstable_by_key(|&slot| (Reverse(draft.table[slot as usize].age(draft.clock)), slot));
     for mut live in victims.into_iter().filter_map(|slot| by_slot[slot as usize].take()) {
+        pacer.take_all(live.len(), SORTED_PER_SLICE).await?;
         live.sort_unstable();
         all.append(&mut live);
-        if time_slice.is_over() {
-            next_turn().await;
-        }
     }
-    all
+    Ok(all)
 }
 
 impl Survivors {

@@ -9,10 +9,12 @@ use crate::{Error, Partition};
 
 /// A checkpoint rewrites the whole index, so one is written for about this many keys to each changed key.
 const KEYS_PER_CHANGE: usize = 20;
-/// But a tail is copied and sorted within one turn, so it stays this short in the largest partition.
+/// But a tail is copied within one turn, so it stays this short in the largest partition.
 const MOST_CHANGES: usize = 60_000;
 /// Puts wait when the tail is this many times as long as calls for a checkpoint.
 const HARD_LIMIT: f32 = 6.0;
+/// From here a cycle is late. It must end before the tail has grown to the limit.
+const LATE: f32 = 2.5;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// A partition that is written to slowly cleans at most this often, unless space is tight.
 const PAUSE_BETWEEN_CLEANINGS: Duration = Duration::from_secs(1);
@@ -67,9 +69,7 @@ impl Partition {
             let turn = f32::from(self.id.reverse_bits()) / f32::from(u16::MAX) / 8.0;
             return Urgency(tail.0.max(REPAIR.0 + turn));
         }
-        let awaits_index = self.segments().pool.layout().copies > 1
-            && (self.authority.root().has_lone_index() || self.has_short_index());
-        if tail.is_due() || awaits_index || hooks::provoke("cycle: early") {
+        if tail.is_due() || self.awaits_index() || hooks::provoke("cycle: early") {
             return Urgency(tail.0.max(1.0));
         }
         let (space, usual) = (&self.site.space, self.usual_members());
@@ -83,6 +83,23 @@ impl Partition {
             && self.log.borrow().records > 0
             && rested >= PAUSE_AFTER_FAILURE;
         if unjudged { Urgency(1.0) } else { tail }
+    }
+
+    /// S175: why puts will soon wait for the cycle that is running, if they will.
+    pub(super) fn lateness(&self) -> Option<&'static str> {
+        let space = &self.site.space;
+        if self.tail_urgency().0 >= LATE {
+            Some("tail")
+        } else if space.is_any_tight(&self.usual_members()) {
+            Some("space")
+        } else {
+            (space.cycles.get() >= MOST_CYCLES).then_some("queue")
+        }
+    }
+
+    pub(super) fn awaits_index(&self) -> bool {
+        self.segments().pool.layout().copies > 1
+            && (self.authority.root().has_lone_index() || self.has_short_index())
     }
 
     /// C13: whether a copy lacks part of the checkpoint, or of the log behind it. Every key needs those, and a cycle

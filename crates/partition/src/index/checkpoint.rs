@@ -9,7 +9,6 @@ use tenure_host::{Instant, hooks, next_turn};
 use tenure_pool::{Lane, PartitionId};
 
 use super::resident::Resident;
-use crate::Error;
 use crate::error::if_readable;
 use crate::format::manifest::{Manifest, PageRef};
 use crate::format::page::{Entry, PAGE_ENTRIES, Page};
@@ -17,9 +16,11 @@ use crate::format::place::{Location, Pointer, Segment, StoredLocation, UNIT};
 use crate::format::record::{HEADER_BYTES, Kind, Record};
 use crate::format::root::Root;
 use crate::segments::Segments;
+use crate::{Error, Pacer};
 
 /// Bounds both the size of a read and the time between two turns.
 pub(crate) const PAGES_AT_ONCE: usize = 128;
+const LOADED_PER_SLICE: usize = 64;
 
 /// Hashes are uniform, so a page is nearly always within this many of where its hash would put it.
 const USUAL_DRIFT: usize = 3;
@@ -236,17 +237,27 @@ impl Checkpoint {
     pub async fn entries(&self, segments: &Segments, pages: Range<usize>) -> Result<Vec<Entry>, Error> {
         let mut entries = Vec::with_capacity(pages.len() * (PAGE_ENTRIES + 1));
         for first in pages.clone().step_by(PAGES_AT_ONCE) {
-            let run = first..pages.end.min(first + PAGES_AT_ONCE);
-            let bytes = self.page_run(segments, run.clone()).await?;
-            for page in run {
-                let span = self.span(page..page + 1);
-                let bytes = &bytes[span.start - self.starts[first] as usize..][..span.len()];
-                let page = Page::new(bytes, self.manifest.pages[page].first_hash).expect("it was validated");
-                page.decode_into(&mut entries);
-            }
+            self.decode_into(segments, first..pages.end.min(first + PAGES_AT_ONCE), &mut entries).await?;
             next_turn().await;
         }
         Ok(entries)
+    }
+
+    /// Appends the entries of a few pages.
+    pub async fn decode_into(
+        &self,
+        segments: &Segments,
+        pages: Range<usize>,
+        entries: &mut Vec<Entry>,
+    ) -> Result<(), Error> {
+        let (bytes, start) = (self.page_run(segments, pages.clone()).await?, self.span(pages.clone()).start);
+        for page in pages {
+            let span = self.span(page..page + 1);
+            let bytes = &bytes[span.start - start..][..span.len()];
+            let page = Page::new(bytes, self.manifest.pages[page].first_hash).expect("it was validated");
+            page.decode_into(entries);
+        }
+        Ok(())
     }
 
     pub fn drop_pages_beyond(&self, bytes: usize) {
@@ -256,11 +267,18 @@ impl Checkpoint {
         }
     }
 
-    pub async fn load_pages_up_to(&self, segments: &Segments, bytes: usize) -> Result<(), Error> {
+    pub async fn load_pages_up_to(
+        &self,
+        segments: &Segments,
+        bytes: usize,
+        pacer: &Pacer<'_>,
+    ) -> Result<(), Error> {
         let (had, wanted) = (self.resident_bytes(), self.pages_within(bytes));
-        let mut loaded = Vec::new();
-        for first in (self.pages_within(had)..wanted).step_by(PAGES_AT_ONCE) {
-            loaded.extend(self.page_run(segments, first..wanted.min(first + PAGES_AT_ONCE)).await?);
+        let (mut loaded, mut first) = (Vec::new(), self.pages_within(had));
+        while first < wanted {
+            let end = first + pacer.take(PAGES_AT_ONCE.min(wanted - first), LOADED_PER_SLICE).await?;
+            loaded.extend(self.page_run(segments, first..end).await?);
+            first = end;
         }
         if self.resident_bytes() == had && !loaded.is_empty() {
             self.replace_resident(had, &loaded);

@@ -32,7 +32,7 @@ pub(crate) use verdict::{Order, Verdict, judge};
 
 use crate::format::footer::Listing;
 use crate::format::place::Pointer;
-use crate::{Error, Partition};
+use crate::{Error, Partition, Timing};
 
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
 /// A cycle holds about 25 bytes for each key of its partition. Only a hash tag can put this many in one.
@@ -125,7 +125,7 @@ impl Partition {
     /// Brings pages into memory until they take `bytes`, or all are there.
     pub async fn load_pages_up_to(&self, bytes: usize) -> Result<(), Error> {
         let checkpoint = self.index.borrow().checkpoint.clone();
-        checkpoint.load_pages_up_to(self.segments(), bytes).await
+        checkpoint.load_pages_up_to(self.segments(), bytes, &self.site.pacer(&|| Timing::InTime)).await
     }
 
     pub fn resize_shortcuts(&self, bytes: usize) {

@@ -4,13 +4,15 @@ use hashbrown::HashTable;
 use rustc_hash::FxHashMap;
 use tenure_cache::{allocated, prefetch};
 
-use crate::KeyHash;
 use crate::format::manifest::Tally;
 use crate::format::place::Pointer;
+use crate::{Error, KeyHash, Pacer};
 
 const DELETED: u32 = 1 << 31;
 const HAD_VALUE: u32 = 1 << 30;
 const HIDDEN: u32 = 1 << 29;
+const KEYS_PER_BUCKET: usize = 256;
+const KEYS_PER_SLICE: usize = 16 << 10;
 
 /// Sixteen bytes, because tails count against the cache's budget.
 #[derive(Clone, Copy)]
@@ -99,12 +101,21 @@ impl Tail {
         (0..self.slots.len() as u32).map(|index| self.view(index))
     }
 
-    pub fn by_hash(&self) -> impl Iterator<Item = Newest<'_>> {
-        let packed =
-            self.slots.iter().zip(0..).map(|(slot, index): (_, u64)| u64::from(slot.hash) << 32 | index);
-        let mut order: Vec<_> = packed.collect();
-        order.sort_unstable();
-        order.into_iter().map(|packed| self.view(packed as u32))
+    /// The keys are dealt into buckets in slices, and each bucket is sorted only when it is reached.
+    pub async fn by_hash(&self, pacer: &Pacer<'_>) -> Result<impl Iterator<Item = Newest<'_>>, Error> {
+        let count = self.len().div_ceil(KEYS_PER_BUCKET);
+        let mut buckets = Vec::from_iter((0..count).map(|_| Vec::with_capacity(KEYS_PER_BUCKET * 5 / 4)));
+        let (mut rest, mut indices) = (&self.slots[..], 0u64..);
+        while let Some(slots) = pacer.next(&mut rest, KEYS_PER_SLICE).await? {
+            for (slot, index) in slots.iter().zip(&mut indices) {
+                buckets[(slot.hash as usize * count) >> u32::BITS].push(u64::from(slot.hash) << 32 | index);
+            }
+        }
+        let sorted = |mut bucket: Vec<u64>| {
+            bucket.sort_unstable();
+            bucket
+        };
+        Ok(buckets.into_iter().flat_map(sorted).map(|packed| self.view(packed as u32)))
     }
 
     /// `had_value` is about the moment before this write, so it counts only for a key's first.

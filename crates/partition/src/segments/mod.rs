@@ -13,6 +13,7 @@ use tenure_pool::Pool;
 use self::bad_copies::BadCopies;
 pub(crate) use self::read::Checked;
 pub(crate) use self::write::{Cursor, Piece, Written};
+use crate::background::Background;
 use crate::format::place::SegmentCopy;
 use crate::geometry::Geometry;
 
@@ -43,12 +44,20 @@ pub(crate) struct Segments {
     /// Set by a check that reads everything twice. Then only a copy's health overrules the choice.
     pub prefers_second_copies: Cell<Option<bool>>,
     pub bad_copies: BadCopies,
+    pub background: Background,
 }
 
 impl Segments {
     pub fn new(pool: Pool) -> Segments {
-        let (counters, prefers_second_copies, bad_copies) = Default::default();
-        Segments { geometry: Geometry::new(pool.layout()), pool, counters, prefers_second_copies, bad_copies }
+        let (counters, prefers_second_copies, bad_copies, background) = Default::default();
+        Segments {
+            geometry: Geometry::new(pool.layout()),
+            pool,
+            counters,
+            prefers_second_copies,
+            bad_copies,
+            background,
+        }
     }
 
     pub fn address(&self, copy: SegmentCopy, offset: usize) -> u64 {
