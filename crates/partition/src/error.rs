@@ -36,7 +36,7 @@ impl Error {
         Error::TimedOut("the cleaner to make room; if this lasts, add two memory nodes");
     pub(crate) const SLOW_POOL: Error =
         Error::TimedOut("memory nodes, which have room but answer slowly; look at their links and disks");
-    pub(crate) const ABANDONED: Error = Error::TimedOut("the partition to move");
+    pub const ABANDONED: Error = Error::TimedOut("the partition to move");
     pub(crate) const LONG_TAIL: Error = Error::TimedOut("a checkpoint");
 
     /// S10: whether tombstones may go where a batch of puts has failed with this.
