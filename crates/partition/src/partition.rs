@@ -103,7 +103,12 @@ impl Site {
 
     /// Whether puts may soon have to wait for the cleaner.
     pub fn is_tight(&self) -> bool {
-        self.segments.pool.members().into_iter().any(|member| self.space.is_tight(member))
+        self.space.room_in_pool().is_tight
+    }
+
+    /// Whether they have just had to.
+    pub fn delays_puts(&self) -> bool {
+        self.space.room_in_pool().delays_puts
     }
 
     /// Estimates, from the segment headers that this worker has sampled: the share of the fullest memory

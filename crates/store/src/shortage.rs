@@ -16,7 +16,7 @@ use crate::job::Job;
 use crate::ownership::{Finished, Ownership};
 use crate::{Access, Operation, Outcome};
 
-/// Puts that take more ticks than this in a tight pool count as having waited for room.
+/// Waits for room that keep a put for no more ticks than this are not worth the cost of turns.
 const SLOW_PUTS: u32 = 3;
 /// How long puts stay barred for the jobs that a failed batch has undone to load their keys again.
 const RELOADING_PATIENCE: Duration = Duration::from_millis(300);
@@ -34,7 +34,7 @@ impl<O: Operation> Ownership<O> {
         if has_failed
             || appended.is_ok()
                 && queues.flying.oldest_job().is_some_and(is_slow)
-                && self.shared.site.is_tight()
+                && self.shared.site.delays_puts()
         {
             self.shared.shortage_tick.set(Some(self.shared.tick.get()));
         }

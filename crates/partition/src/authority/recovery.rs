@@ -277,7 +277,7 @@ impl Partition {
             None => appending.await,
         };
         match outcome {
-            Err(Error::TimedOut(_)) if is_large || self.site.space.is_any_starved() => Ok(false),
+            Err(Error::TimedOut(_)) if is_large || self.site.space.room_in_pool().is_starved => Ok(false),
             Err(Error::Full) if !self.authority.has_own_root() => Ok(false),
             outcome => outcome.map(|()| true),
         }

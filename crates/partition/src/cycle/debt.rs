@@ -15,7 +15,7 @@ const GARBAGE_PER_BYTE: usize = 3;
 impl Partition {
     /// For a batch that may use the reserve.
     pub(crate) fn note_borrowing(&self, writes: &[Write], found_no_room: bool) {
-        if !self.site.space.is_any_starved() || hooks::sabotaged("T10") {
+        if !self.site.space.room_in_pool().is_starved || hooks::sabotaged("T10") {
             return;
         }
         let stored: usize = writes.iter().flat_map(|write| &write.value).map(|value| value.bytes.len()).sum();
@@ -32,6 +32,7 @@ impl Partition {
     /// Each victim pays some, so thin garbage that frees nothing is not copied for ever.
     pub(super) fn repay(&self, garbage_bytes: usize) {
         let debt = &mut self.cleaner.borrow_mut().debt_bytes;
-        *debt = if self.site.space.is_any_starved() { debt.saturating_sub(garbage_bytes) } else { 0 };
+        *debt =
+            if self.site.space.room_in_pool().is_starved { debt.saturating_sub(garbage_bytes) } else { 0 };
     }
 }

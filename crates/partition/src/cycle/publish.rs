@@ -78,7 +78,8 @@ impl Partition {
 
         let kept = draft.table.iter().filter(|holding| is_live(holding)).map(|holding| holding.segment);
         let dead = snapshot.unneeded(kept.chain(packed.spool.open().map(|open| open.segment)).collect());
-        let mut claimed = self.claim_for_cycle(&survivors, packed.spool.new_segments(), &dead).await?;
+        let (mut claimed, _advances) =
+            self.claim_for_cycle(&survivors, packed.spool.new_segments(), &dead).await?;
 
         let (for_survivors, for_pages) = claimed.split_at(survivors.spool.new_segments());
         let survivor_runs = survivors.spool.destinations(for_survivors.iter().map(Claimed::cursor));

@@ -13,7 +13,7 @@ use tenure_pool::{Health, MemberId, Members};
 use super::survivors::Survivors;
 use crate::format::place::Segment;
 use crate::format::reserve::Quota;
-use crate::space::Claimed;
+use crate::space::{Advance, Claimed};
 use crate::{Error, Partition};
 
 /// What a cycle will free, and what it has borrowed against that.
@@ -52,13 +52,29 @@ impl Loan<'_> {
 }
 
 impl Partition {
-    /// Segments for the survivors, then for the pages.
+    /// S180: for as many of the claims on each member as the `dead` will make up for.
+    fn advances(&self, survivors: &Survivors, for_pages: usize, dead: &[Segment]) -> Vec<Advance> {
+        let (space, mut claims) = (&self.site.space, BTreeMap::<MemberId, usize>::new());
+        let wanted =
+            [(survivors.pair.clone(), survivors.spool.new_segments()), (space.best_pair(self.id), for_pages)];
+        for (pair, count) in wanted {
+            pair.into_iter().flatten().for_each(|member| *claims.entry(member).or_default() += count);
+        }
+        let repaid = |member| dead.iter().filter_map(|dead| dead.copy_on(member)).count();
+        claims
+            .into_iter()
+            .filter_map(|(member, count)| space.advance(member, count.min(repaid(member))))
+            .collect()
+    }
+
+    /// Segments for the survivors, then for the pages. The advances must be kept until the `dead` are being freed.
     pub(super) async fn claim_for_cycle(
         &self,
         survivors: &Survivors,
         for_pages: usize,
         dead: &[Segment],
-    ) -> Result<Vec<Claimed>, Error> {
+    ) -> Result<(Vec<Claimed>, Vec<Advance>), Error> {
+        let advances = self.advances(survivors, for_pages, dead);
         let (space, claimant) = (&self.site.space, self.claimant());
         let (mut loan, for_survivors) = (Loan { dead, claimed: Vec::new() }, survivors.spool.new_segments());
         let claim_for_survivors = async {
@@ -95,7 +111,7 @@ impl Partition {
             let claimed = space.claim_from_any_reserve(claimant, missing(&loan), leave).await;
             loan.claimed.extend(claimed.ok_or_else(|| self.why_no_room(&self.usual_members()))?);
         }
-        Ok(loan.claimed.into_iter().chain(free_pages).collect())
+        Ok((loan.claimed.into_iter().chain(free_pages).collect(), advances))
     }
 
     fn why_no_room(&self, pair: &[MemberId]) -> Error {

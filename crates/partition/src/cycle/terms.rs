@@ -56,14 +56,18 @@ impl Partition {
                 || hooks::sabotaged("C11.waits")
         };
         let mut members = Members::from_iter(pair.iter().copied().filter(takes_part));
-        members.sort_by_key(|&member| (!space.is_starved(member), space.headroom(member).to_bits()));
+        members.sort_by_key(|&member| {
+            let room = space.room_on(member);
+            (!room.is_starved, room.headroom.to_bits())
+        });
         let (&member, others) = members.split_first()?;
-        let (free, is_starved) = (space.free_share(member), space.is_starved(member));
+        let (room, free) = (space.room_on(member), space.free_share(member));
+        let is_starved = room.is_starved;
         // C11: a failure copies no value to another member.
         let absent = pair.iter().copied().find(|other| !members.contains(other));
         let can_wait = |absent| match pool.is_out_of_service(absent) {
             true => free >= LOW_FREE_SHARE,
-            false => !space.is_tight(member),
+            false => !room.is_tight,
         };
         if absent.is_some_and(can_wait) && !is_starved {
             return None;
@@ -72,9 +76,9 @@ impl Partition {
         let folds = absent.is_some()
             || others
                 .iter()
-                .any(|&other| are_folded && space.is_starved(other) || hooks::provoke("cycle: fold"));
-        let headroom = if space.holds_room() { 0.0 } else { space.headroom(member) };
-        let is_tight = space.is_any_tight(&members);
+                .any(|&other| are_folded && space.room_on(other).is_starved || hooks::provoke("cycle: fold"));
+        let headroom = if room.is_held { 0.0 } else { room.headroom };
+        let is_tight = space.room(&members).is_tight;
         (!folds || space.is_fit(member)).then_some(Terms { member, folds, headroom, is_tight, is_starved })
     }
 }

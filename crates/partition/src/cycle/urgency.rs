@@ -72,16 +72,13 @@ impl Partition {
         if tail.is_due() || self.awaits_index() || hooks::provoke("cycle: early") {
             return Urgency(tail.0.max(1.0));
         }
-        let (space, usual) = (&self.site.space, self.usual_members());
-        let may_clean =
-            space.is_any_tight(&usual) || cleaner.left_victims || rested >= PAUSE_BETWEEN_CLEANINGS;
+        let room = self.site.space.room(&self.usual_members());
+        let may_clean = room.is_tight || cleaner.left_victims || rested >= PAUSE_BETWEEN_CLEANINGS;
         if let Some(garbage_share) = may_clean.then(|| self.worthwhile_garbage()).flatten() {
             return Urgency(1.0 + garbage_share);
         }
         // Garbage shows only once a checkpoint has judged the log.
-        let unjudged = usual.iter().any(|&member| space.is_starved(member))
-            && self.log.borrow().records > 0
-            && rested >= PAUSE_AFTER_FAILURE;
+        let unjudged = room.is_starved && self.log.borrow().records > 0 && rested >= PAUSE_AFTER_FAILURE;
         if unjudged { Urgency(1.0) } else { tail }
     }
 

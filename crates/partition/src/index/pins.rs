@@ -176,8 +176,7 @@ impl Partition {
         pins.holders.retain(|_, holder| holder.used_at.elapsed() < LONGEST_IDLE);
         dead.append(&mut pins.withheld);
         // S10: writes and cleaning come before a backup.
-        let is_starved =
-            |segment: &Segment| segment.members().into_iter().any(|member| space.is_starved(member));
+        let is_starved = |segment: &Segment| space.room(&segment.members()).is_starved;
         if dead.iter().any(|segment| pins.reach(segment.generation) && is_starved(segment)) {
             pins.holders.clear();
         }

@@ -303,7 +303,7 @@ impl Partition {
     pub(crate) fn borrowed_log_segment(&self) -> Option<Segment> {
         let has_only_relief = self.log.borrow().has_only_relief;
         let segment = has_only_relief.then(|| self.open_cursor())??.segment;
-        segment.members().into_iter().any(|member| self.site.space.is_starved(member)).then_some(segment)
+        self.site.space.room(&segment.members()).is_starved.then_some(segment)
     }
 
     /// For a check of copies, which must see all that was written before a restart. Fails while an append is under
@@ -339,6 +339,7 @@ impl Partition {
         // S10: a takeover must stay quick, so puts wait rather than outrun the checkpoints.
         while purpose == Purpose::Puts && self.tail_is_at_limit() {
             hooks::probe("log: puts were throttled by the tail's length");
+            self.site.space.note_wait();
             if now() >= deadline {
                 return Err(self.cleaner.borrow().last_failure().unwrap_or(Error::LONG_TAIL));
             }
@@ -350,6 +351,7 @@ impl Partition {
             if missing == 0 {
                 return Ok(());
             }
+            hooks::probe("log: a batch waited for a claim");
             // Only puts gather theirs bit by bit, and notice when that leads nowhere.
             let count = if purpose == Purpose::Puts { missing } else { needed };
             let claimed = space.claim_for_log(self.claimant(), purpose, count, deadline).await?;
@@ -364,10 +366,13 @@ impl Partition {
         }
     }
 
-    /// Claims the next segment shortly before it is needed: no append waits, and few segments sit empty.
+    /// S181: claims the next segment shortly before it is needed, so that no append waits, and few segments sit empty.
     fn fetch_spare_in_time(self: &Rc<Self>) {
         let mut log = self.log.borrow_mut();
-        if (log.end.offset as usize) < self.segments().geometry.segment_bytes / 8 * 7
+        let (segment, size) = (log.end.segment, self.segments().geometry.segment_bytes);
+        let has_room = || !self.site.space.room(&segment.members()).is_short() && !hooks::sabotaged("S181");
+        let due_at = log.foresight.spare_due_at(segment.generation, size, latest_reading(), has_room);
+        if (log.end.offset as usize) < due_at
             || !log.spares.is_empty()
             || log.is_fetching_spare
             || self.site.is_full()

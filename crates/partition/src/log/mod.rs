@@ -5,6 +5,7 @@
 
 mod append;
 mod encode;
+mod foresight;
 mod layout;
 mod lone;
 mod overlap;
@@ -120,6 +121,7 @@ pub(crate) struct Log {
     /// Claimed, empty, and not yet named by any link. All are on one pair.
     spares: Vec<Claimed>,
     is_fetching_spare: bool,
+    foresight: foresight::Foresight,
     pub is_appending: bool,
     overlap: Option<Overlap>,
     /// Unanswered writes of a marker alone.
@@ -143,6 +145,7 @@ impl Log {
             records: replay.records(),
             spares: Vec::new(),
             is_fetching_spare: false,
+            foresight: Default::default(),
             is_appending: false,
             overlap: None,
             markings: 0,

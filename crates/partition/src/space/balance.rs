@@ -14,7 +14,7 @@ use tenure_host::{Instant, hooks, now, spawn, timeout};
 use tenure_pool::{MemberId, Members, PartitionId, Sharing};
 
 use super::Space;
-use super::shares::{Dues, Room, Shares};
+use super::shares::{Dues, Shares, Vacancy};
 use super::survey::WINDOW;
 
 /// While free space is uneven, a partition draws again after this many segments. So one that takes most of the
@@ -108,7 +108,7 @@ impl Space {
 
     fn dues(&self) -> Dues {
         let pool = &self.segments.pool;
-        let room = |member| Room {
+        let room = |member| Vacancy {
             member,
             segments: pool.segment_count(member),
             free_share: self

@@ -99,6 +99,7 @@ impl Partition {
         let space = &self.site.space;
         while !self.has_index_room(records) {
             hooks::probe("space: puts waited for room for their index");
+            space.note_wait();
             if now() >= deadline {
                 return Err(space.explain(self.id, Error::NO_ROOM));
             }

@@ -5,6 +5,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use tenure_host::{hooks, sleep, spawn};
 use tenure_pool::{Lane, MemberId};
@@ -35,16 +36,17 @@ impl Space {
         copies.dedup();
         for on_member in copies.chunk_by(|left, right| left.0.member == right.0.member) {
             let (space, member, dead) = (self.clone(), on_member[0].0.member, on_member.to_vec());
+            let under_way = Vec::from_iter(dead.iter().map(|_| self.begin_freeing(member)));
             spawn(async move {
                 if !space.await_member(member).await {
                     return;
                 }
                 let owed = space.reserve_shortfall(member).await.min(dead.len());
                 let state = |position: usize| if position < owed { State::Reserved } else { State::Free };
-                let free = |(position, &(copy, generation))| {
-                    space.free_one(copy, generation, epoch, state(position))
+                let free = |((position, &(copy, generation)), under_way)| {
+                    space.free_one(copy, generation, epoch, state(position)).map(|()| drop(under_way))
                 };
-                join_all(dead.iter().enumerate().map(free)).await;
+                join_all(dead.iter().enumerate().zip(under_way).map(free)).await;
                 space.enlist(member, dead[..owed].iter().map(|(copy, _)| copy.index).collect()).await;
             });
         }

@@ -2,15 +2,15 @@
 //!
 //! There is no allocator to ask and no shared free list: each segment's header says who holds it. A worker
 //! keeps sampling headers ([`survey`]), and that one activity finds free segments to claim, measures how
-//! full each memory node is, and sweeps up what crashes have left behind.
+//! full each memory node is, and sweeps up what crashes have left behind. What follows from that is one [`verdict`].
 
 mod balance;
 mod candidates;
 mod claim;
 mod demand;
+mod drift;
 mod free;
 mod headers;
-mod headroom;
 mod holdings;
 mod owed;
 mod pairs;
@@ -22,25 +22,28 @@ mod survey;
 #[cfg(test)]
 mod testing;
 mod throttle;
+mod verdict;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
 use rustc_hash::FxHashSet;
-use tenure_host::spawn;
-use tenure_pool::{MemberId, PartitionId};
+use tenure_host::{now, spawn};
+use tenure_pool::{Health, MemberId, PartitionId};
 
 use self::balance::Balance;
 pub(crate) use self::claim::{Claimant, Claimed};
 pub(crate) use self::demand::Demand;
+pub(crate) use self::drift::Advance;
 pub(crate) use self::headers::all_headers;
 pub use self::headers::used_segments;
 pub(crate) use self::reserve::quota;
-use self::shedding::Shedding;
 use self::survey::Knowledge;
 use self::throttle::Throttle;
 pub(crate) use self::throttle::{Promise, Purpose};
+pub(crate) use self::verdict::Room;
+use self::verdict::{Accounts, Circumstances};
 use crate::Partition;
 use crate::segments::Segments;
 
@@ -57,7 +60,7 @@ pub(crate) struct Space {
     fenced: RefCell<BTreeMap<PartitionId, Weak<Partition>>>,
     balance: Balance,
     throttle: Throttle,
-    shedding: Shedding,
+    accounts: RefCell<Accounts>,
     density: owed::Density,
     others: holdings::OthersHoldings,
     /// Those that are under way.
@@ -79,7 +82,7 @@ impl Space {
             fenced: RefCell::default(),
             balance: Balance::default(),
             throttle: Throttle::default(),
-            shedding: Shedding::default(),
+            accounts: RefCell::default(),
             density: Default::default(),
             others: Default::default(),
             cycles: Cell::new(0),
@@ -90,6 +93,29 @@ impl Space {
         });
         spawn(survey::patrol(Rc::downgrade(&space)));
         space
+    }
+
+    /// S179: whoever needs to know whether space is short asks this.
+    pub fn room(&self, members: &[MemberId]) -> Room {
+        let (pool, accounts, now) = (&self.segments.pool, *self.accounts.borrow(), now());
+        let circumstances = Circumstances {
+            now,
+            cycles: self.cycles.get(),
+            is_held: self.holds_room(),
+            // It matters only in a shortage, and takes a look at every member.
+            is_outage: accounts.shortage_began(now).is_some()
+                && pool.members().into_iter().any(|member| pool.health(member) != Health::Sound),
+        };
+        Room::judge(members.iter().map(|&member| self.samples(member)), &accounts, circumstances)
+    }
+
+    pub fn room_on(&self, member: MemberId) -> Room {
+        self.room(&[member])
+    }
+
+    /// By the worst of all the members.
+    pub fn room_in_pool(&self) -> Room {
+        self.room(&self.segments.pool.members())
     }
 
     pub fn is_full(&self) -> bool {

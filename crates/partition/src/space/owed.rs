@@ -15,16 +15,16 @@ const MOST_USED: f32 = 0.85;
 const MOST_LIVE: f32 = 0.7;
 const DENSITY_LIFE: Duration = Duration::from_millis(500);
 
-/// The share of the segments in use that may be live, and until when that holds.
+/// The share of the segments in use that may be live, and until when that holds. `None` while no repair is owed room.
 #[derive(Default)]
-pub(super) struct Density(Cell<(f32, Instant)>);
+pub(super) struct Density(Cell<Option<(f32, Instant)>>);
 
 impl Space {
-    pub fn holds_room(&self) -> bool {
+    pub(super) fn holds_room(&self) -> bool {
         let owed = self.segments.pool.owed_share();
         owed > 0.0 && {
             let used = self.used_share_with(owed);
-            used > MOST_USED && used * self.density() > MOST_LIVE
+            used > MOST_USED && used * self.density.0.get().map_or(1.0, |(density, _)| density) > MOST_LIVE
         }
     }
 
@@ -33,7 +33,8 @@ impl Space {
         let pool = &self.segments.pool;
         let (mut usable, mut left) = (0.0, 0.0);
         for member in pool.members().into_iter().filter(|&member| self.is_usable(member)) {
-            let Some(free) = self.sampled_free_share(member).map(|_| self.free_share_now(member).0) else {
+            let Some(free) = self.sampled_free_share(member).map(|_| self.samples(member).free_share_now())
+            else {
                 continue;
             };
             let segments = pool.segment_count(member) as f32;
@@ -43,15 +44,16 @@ impl Space {
         if usable > 0.0 { 1.0 - left / usable } else { 0.0 }
     }
 
+    /// It reads the partitions' logs, so it is no part of the verdict, which those ask for while they change.
     /// A log counts as all live, since a flood of new keys leaves it so.
-    fn density(&self) -> f32 {
-        if self.density.0.get().1 <= now() {
+    pub(super) fn measure_density(&self) {
+        if self.segments.pool.owed_share() == 0.0 {
+            self.density.0.take();
+        } else if self.density.0.get().is_none_or(|(_, until)| until <= now()) {
             let own = self.own_holdings(self.segments.geometry.segment_bytes as u32);
-            self.density
-                .0
-                .set((if own.is_empty() { 1.0 } else { own.density(|_| 1.0) }, now() + DENSITY_LIFE));
+            let density = if own.is_empty() { 1.0 } else { own.density(|_| 1.0) };
+            self.density.0.set(Some((density, now() + DENSITY_LIFE)));
         }
-        self.density.0.get().0
     }
 }
 

@@ -19,8 +19,7 @@ use super::{Claimant, Claimed, Space};
 use crate::Partition;
 use crate::format::reserve::Quota;
 
-/// New segments leave a usual memory node when it has less headroom than this and another node has plenty.
-const CROWDED: f32 = 0.04;
+/// New segments leave a usual memory node when it is crowded and another node has this share free.
 const PLENTY: f32 = 0.2;
 /// More than the error of two estimates of the free share.
 const ROOMIER: f32 = 0.08;
@@ -90,29 +89,25 @@ impl Space {
         self.are_zones_full.get()
     }
 
-    /// Writes have waited this long for a segment, and cleaning has freed none for them. True if that gives them more
-    /// pairs to try.
-    pub(super) fn note_fruitless_wait(&self, waited: Duration) -> bool {
-        waited >= ZONES_FULL_AFTER && !self.may_share_a_zone() && {
-            self.are_zones_full.set(true);
-            self.may_share_a_zone()
+    /// Gives up protection against a zone's loss, if cleaning has freed nothing for writes that have `waited` long. True if
+    /// that gives them more pairs to try.
+    pub(super) fn allow_one_zone_after(&self, waited: Duration) -> bool {
+        if waited < ZONES_FULL_AFTER || self.may_share_a_zone() {
+            return false;
         }
-    }
-
-    fn is_crowded(&self, member: MemberId) -> bool {
-        self.headroom(member) < CROWDED
+        self.are_zones_full.set(true);
+        self.may_share_a_zone()
     }
 
     fn has_room(&self, member: MemberId) -> bool {
-        !self.is_tight(member) && !self.is_starved(member)
+        !self.room_on(member).is_short()
     }
 
     /// Whether repair should move copies that share a host or zone. It asks for more room than the move does, so
     /// that what had to stay together is not moved again and again.
     pub fn can_separate(&self, members: &[MemberId]) -> bool {
         let (pool, sharing) = (&self.segments.pool, self.segments.pool.sharing(members));
-        let is_roomy =
-            |&member: &MemberId| self.is_fit(member) && self.has_room(member) && !self.is_crowded(member);
+        let is_roomy = |&member: &MemberId| self.is_fit(member) && self.room_on(member).is_ample();
         sharing != Sharing::Nothing
             && pool
                 .least_sharing(pool.members().into_iter().filter(is_roomy))
@@ -160,7 +155,7 @@ impl Space {
     /// Whether a lasting shortage would give the partition a pair with room, which it may not use until then.
     pub(super) fn has_room_afar(&self, partition: PartitionId) -> bool {
         let mut roomy = self.preferred_members(partition);
-        roomy.retain(|&member| self.has_room(member) && !self.is_crowded(member));
+        roomy.retain(|&member| self.room_on(member).is_ample());
         roomy.iter().any(|&member| !self.is_near(partition, member)) && self.pair_among(&roomy).is_some()
     }
 
@@ -179,7 +174,7 @@ impl Space {
             |member: MemberId| match (usual.iter().position(|&seat| seat == member), self.free_share(member))
             {
                 (None, free) => free,
-                (Some(_), _) if self.is_crowded(member) => PLENTY,
+                (Some(_), _) if self.room_on(member).is_crowded => PLENTY,
                 (Some(position), _) => 3.0 - position as f32,
             };
         // The bits of a float that is not negative are in its order.
@@ -196,11 +191,12 @@ impl Space {
         let mut members = self.preferred_members(partition);
         let is_near = |member: &MemberId| self.is_near(partition, *member);
         let near = Vec::from_iter(members.iter().copied().filter(is_near));
-        if self.pair_among(&near).is_some() && !self.had_lasting_shortage() {
+        if self.pair_among(&near).is_some() && !self.room(&[]).had_lasting_shortage {
             members = near;
         } else if !members.iter().all(is_near) {
             // Going back for each segment that a near one frees would cut the log twice.
-            members.sort_by_key(|&member| (self.segments.pool.health(member), self.is_crowded(member)));
+            members
+                .sort_by_key(|&member| (self.segments.pool.health(member), self.room_on(member).is_crowded));
         }
         members
     }
@@ -233,7 +229,7 @@ impl Space {
         })
     }
 
-    pub(super) fn best_pair(&self, partition: PartitionId) -> Option<Members> {
+    pub fn best_pair(&self, partition: PartitionId) -> Option<Members> {
         self.pair_among(&self.allowed_members(partition))
     }
 
@@ -295,7 +291,7 @@ impl Space {
         };
         let mut others = self.allowed_members(partition);
         let is_away = members.iter().any(|&member| self.is_away(member));
-        others.retain(|&member| is_away || !self.is_starved(member));
+        others.retain(|&member| is_away || !self.room_on(member).is_starved);
         self.pair_among(&others).is_some_and(|pair| worst(&pair) < worst(members))
     }
 

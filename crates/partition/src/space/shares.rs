@@ -16,7 +16,7 @@ const DOMINANT: f32 = 0.45;
 /// A surplus of less than this is not worth leaving the seats for.
 const LEAST_SURPLUS: f32 = 0.05;
 
-pub(super) struct Room {
+pub(super) struct Vacancy {
     pub member: MemberId,
     pub segments: u32,
     /// `None` until it has been sampled.
@@ -34,24 +34,24 @@ pub(super) struct Dues {
 }
 
 impl Dues {
-    pub fn new(rooms: &[Room]) -> Dues {
+    pub fn new(rooms: &[Vacancy]) -> Dues {
         let sampled = || rooms.iter().filter_map(|room| Some((room.segments as f32, room.free_share?)));
         let (size, free) =
             sampled().fold((0.0, 0.0), |sum, (size, share)| (sum.0 + size, sum.1 + size * share));
         let mean = if free > 0.0 { free / size } else { 1.0 };
-        let boost = |room: &Room| {
+        let boost = |room: &Vacancy| {
             let deviation =
                 room.free_share.filter(|_| free > 0.0).map_or(0.0, |own| own.sqrt() - mean.sqrt());
             (1.0 + (deviation - deviation.clamp(-NOISE, NOISE)) / mean.sqrt()).powi(2).min(MOST_BOOST)
         };
-        let free_segments = |room: &Room| room.segments as f32 * room.free_share.unwrap_or(mean);
+        let free_segments = |room: &Vacancy| room.segments as f32 * room.free_share.unwrap_or(mean);
         let all_free: f32 = rooms.iter().map(free_segments).sum();
         let roomiest =
             rooms.iter().max_by(|left, right| free_segments(left).total_cmp(&free_segments(right)));
         let dominant =
             roomiest.filter(|room| free_segments(room) > DOMINANT * all_free).map(|room| room.member);
 
-        let weight = |room: &Room| room.segments as f32 * boost(room);
+        let weight = |room: &Vacancy| room.segments as f32 * boost(room);
         let others = || rooms.iter().filter(|room| Some(room.member) != dominant);
         let (copies, total) = (if dominant.is_some() { 1.0 } else { 2.0 }, others().map(weight).sum::<f32>());
         let shares = others().map(|room| (room.member, (copies * weight(room) / total).min(1.0)));
@@ -145,7 +145,8 @@ mod tests {
 
     /// The first `ring` members have the seats. Each has a size, and a free share.
     fn pairs(ring: usize, members: &[(u32, f32)], zone: impl Fn(MemberId) -> u16) -> Vec<[[MemberId; 2]; 2]> {
-        let room = |(&(segments, free), id)| Room { member: MemberId(id), segments, free_share: Some(free) };
+        let room =
+            |(&(segments, free), id)| Vacancy { member: MemberId(id), segments, free_share: Some(free) };
         let dues = Dues::new(&Vec::from_iter(members.iter().zip(0..).map(room)));
         let seats =
             |partition: usize| [0, 1].map(|n| MemberId(((partition * ring / PARTITIONS + n) % ring) as u16));

@@ -3,11 +3,10 @@
 //! Such a pool is never quite full, since each put makes garbage, and a little always trickles back. If every put waited its
 //! turn for that, all that clients had sent behind them would wait too, reads included.
 
-use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{Instant, hooks, now};
+use tenure_host::{hooks, now};
 use tenure_pool::MemberId;
 
 use super::Space;
@@ -16,35 +15,20 @@ use crate::Error;
 
 /// Of the segments in reach, in live records. The sizing rule keeps below it, and there a flood of puts is only slowed.
 const OVERFULL: f32 = 0.87;
-const FIRST_PATIENCE: Duration = Duration::from_millis(400);
-/// For as long as puts have been refused within [`RELAPSE`].
-const LATER_PATIENCE: Duration = Duration::from_millis(10);
-const RELAPSE: Duration = Duration::from_secs(3);
 /// A batch in a tight pool needs no more, unless it is one large write. That takes long to find room in any pool.
 const USUAL_SEGMENTS: usize = 3;
-
-#[derive(Default)]
-pub(super) struct Shedding {
-    refused_at: Cell<Option<Instant>>,
-}
 
 impl Space {
     /// For puts that have `waited` for `count` segments on `pair`.
     pub(super) fn should_shed(self: &Rc<Self>, waited: Duration, count: usize, pair: &[MemberId]) -> bool {
-        let is_relapse = self.shedding.refused_at.get().is_some_and(|then| then.elapsed() < RELAPSE);
-        // If nothing trickles, the garbage may be another worker's. Then only a lasting shortage shows that the pool is full.
-        let is_late = if is_relapse {
-            waited >= LATER_PATIENCE
-        } else {
-            waited >= FIRST_PATIENCE && self.has_cleaned_within(waited)
-        };
-        is_late && count <= USUAL_SEGMENTS && self.is_any_tight(pair) && self.is_overfull()
+        let is_late = self.room(pair).patience.is_some_and(|patience| waited >= patience);
+        is_late && count <= USUAL_SEGMENTS && self.is_overfull()
     }
 
     /// Puts are then refused at once, until a pair is seen to have room.
     pub(super) fn refuse_puts(&self) -> Error {
         hooks::probe("space: the pool was full");
-        self.shedding.refused_at.set(Some(now()));
+        self.accounts.borrow_mut().refused_at = Some(now());
         self.full.set(true);
         Error::Full
     }

@@ -11,8 +11,9 @@ use tenure_pool::{Lane, MemberId};
 
 use super::Space;
 use super::candidates::Candidates;
-use super::headroom::Drift;
+use super::drift::Drift;
 use super::stranding::Stranding;
+use super::verdict::JUST_EXHAUSTED;
 use crate::Partition;
 use crate::format::header::{Header, State};
 use crate::format::place::{Segment, SegmentCopy};
@@ -71,7 +72,7 @@ impl Knowledge {
     }
 
     pub fn was_just_exhausted(&self) -> bool {
-        self.exhausted_at.get().is_some_and(|at| at.elapsed() < Duration::from_millis(50))
+        self.exhausted_at.get().is_some_and(|at| at.elapsed() < JUST_EXHAUSTED)
     }
 
     fn owe(&self, headers: u32) {
@@ -104,12 +105,6 @@ impl Space {
     pub(super) fn sampled_free_share(&self, member: MemberId) -> Option<f32> {
         let knowledge = self.knowledge(member);
         (knowledge.sampled.get() > 0).then(|| knowledge.free_share.get())
-    }
-
-    pub fn is_starved(&self, member: MemberId) -> bool {
-        let exhausted_at = self.knowledge(member).exhausted_at.get();
-        self.free_share(member) < 0.005
-            || exhausted_at.is_some_and(|at| at.elapsed() < Duration::from_secs(1))
     }
 
     pub fn estimates(&self) -> (f32, u64) {
@@ -282,6 +277,7 @@ pub(super) async fn patrol(space: Weak<Space>) {
         next_tick(PATROL_INTERVAL).await;
         let Some(space) = space.upgrade() else { return };
         let pool = &space.segments.pool;
+        space.measure_density();
         if space.is_full() {
             pool.members().into_iter().for_each(|member| space.knowledge(member).owe(HEADERS_PER_TICK));
         } else if pool.is_evening_wanted() {
@@ -308,7 +304,7 @@ pub(super) async fn patrol(space: Weak<Space>) {
             {
                 space.sweep_soon(member);
             }
-            if knowledge.unswept.get() > 0 && space.is_tight(member) {
+            if knowledge.unswept.get() > 0 && space.room_on(member).is_tight {
                 knowledge.owe(knowledge.unswept.take());
             } else if knowledge.unswept.get() > 0 && !knowledge.patrolling.get() {
                 let count = knowledge.unswept.get().min(std::mem::take(&mut leisurely));

@@ -328,6 +328,7 @@ impl Recipe {
             _ if rule.starts_with("S19") => Recipe::Drill(Drill::Pages),
             "S40.gap" | "S40.heir" => Recipe::Drill(Drill::Feed),
             "T10" => Recipe::Drill(Drill::ScatteredShrinking),
+            "S181" => Recipe::Drill(Drill::SteadyOverwrites),
             "T11" | "T13" => Recipe::Drill(Drill::Pages),
             "S48" | "S49" | "S49.feed" => Recipe::Drill(Drill::UnreadFields),
             "S123" => Recipe::Drill(Drill::EarlierHeir),

@@ -325,3 +325,20 @@ fn a_full_pool_can_be_emptied_after_any_removals() {
         thread::sleep(Duration::from_millis(100));
     }
 }
+
+#[test]
+fn a_full_pool_says_so_in_status() {
+    let cluster = cluster_of(24 << 20);
+    let (mut ours, value) = (cluster.connect(), "x".repeat(20_000));
+    let says_full = || {
+        let status = Command::new(TENURE).args(["status", "--pool", &cluster.fleet.pool()]).output().unwrap();
+        String::from_utf8_lossy(&status.stdout).contains("the pool is full")
+    };
+    assert!(!says_full());
+    let (mut keys, began) = (0, Instant::now());
+    // A node calls the pool full only until it sees a free segment.
+    while ours.insist(&format!("SET {keys} {value}")).as_text() == Some("OK") || !says_full() {
+        assert!(began.elapsed() < Duration::from_secs(60), "status never says that the pool is full");
+        keys += 1;
+    }
+}

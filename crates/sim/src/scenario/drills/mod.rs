@@ -39,6 +39,7 @@ mod seats;
 mod server;
 mod sharing;
 mod slow_nodes;
+mod steady;
 mod stranding;
 mod suspensions;
 mod twins;
@@ -162,6 +163,8 @@ pub enum Drill {
     ScatteredShrinking,
     /// A drill: all the keys of a full pool are deleted at once, with receipts, and none may time out
     DeletesInABurst,
+    /// A drill: a pool of 1.5 times its data is overwritten, and puts must wait neither for room nor for claims
+    SteadyOverwrites,
     /// A drill: members of a crowded pool are away in turn, and their partners' copies are folded
     FoldedCopies,
     /// A drill: a member loses a write before any check has covered it
@@ -274,7 +277,7 @@ impl Drill {
             ForgottenPromise | AnswerAfterTheCut | RefusedByOne | UncheckedNewcomer | BatchInFlight => {
                 Some(2)
             }
-            NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes => Some(2),
+            NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes | SteadyOverwrites => Some(2),
             NewerSeats | StarvedGateway | UncarriedReads | SlowCallers => None,
             UndeclaredKeys | BlockedClients | Subscribers | ReplacedFunction | NewEvents => None,
             Expiries | ScriptMessages | AbandonedLoad => None,
@@ -341,6 +344,7 @@ impl Drill {
             Drill::Relays | Drill::Followers => relays::apply(setup),
             Drill::Refills => placing::apply(setup),
             Drill::DeletesInABurst => bursts::apply(setup),
+            Drill::SteadyOverwrites => steady::apply(setup),
             _ => {}
         }
         if matches!(
@@ -416,6 +420,7 @@ impl Drill {
             Drill::ManySmallDeletes => cluster.cast(&Cues::default(), reserves::many_small_deletes).await,
             Drill::ScatteredShrinking => reserves::scattered_shrinking(cluster).await,
             Drill::DeletesInABurst => bursts::delete_everything(cluster).await,
+            Drill::SteadyOverwrites => steady::overwrite_steadily(cluster).await,
             Drill::RefusedByOne => told(runs::refused_by_one(cluster).await),
             Drill::DeposedWriter => {
                 duet(cluster, owners::write_until_refused, owners::take_over_slowly).await

@@ -1,0 +1,47 @@
+# One verdict on free space
+
+## The problem
+
+A worker asked separately whether a member was tight, starved or crowded, whether cleaning paid, and whether a shortage was lasting or hopeless. The answers lay in five files, each with its own clock readings,
+so none could be tested without a real pool and real sleeps. The store then guessed from how long puts had taken whether they had waited for room.
+
+Cycles that run in slices made that urgent. Such a cycle holds its claims for longer, its worker takes the member for tight, and puts wait for a cycle that is resting.
+
+## The choice
+
+| Option | Outcome |
+|---|---|
+| One ordered level, from ample to full | Dropped on paper. The states are not ordered: a member is starved for 1 s after a fruitless search, and tight for only 50 ms, or puts would wait for credit that no cleaning earns. |
+| New, simpler thresholds | Not tried. About 18 bugs set the present ones, and two attempts at another reserve failed. |
+| **One pure function, with the same thresholds (S179)** | Chosen. With that change alone, 24 seeds of `brimful` ran the same 140,566 operations as before. `full-pool` and `crowded` passed as many, with 0.02% and 3% of difference. |
+
+Two measurements stay outside, because they read manifests: how dense the segments are during a repair, which is an input, and whether the pool is overfull, which is asked only once the verdict's patience has run out.
+The store still times its puts, since turns cost throughput. But it now takes turns only if a put really waited for a cycle.
+
+**A trap.** The density was measured lazily, from the partitions' logs. Once every question went through one function, a log that asked while it was being changed would have aborted the process during a repair.
+Reading found that, and no test. The patrol measures it now, so the verdict borrows nothing of a partition.
+
+## A cycle's claims (S180)
+
+| Option | Outcome |
+|---|---|
+| Count none of a resting cycle's claims, until 3 ms after it ends | Frees take two commits, which have no bound. And a repair's cycle frees nothing on the members that it claims on. |
+| Count every free as soon as it is sent | It would change when a full pool rations. |
+| **Count claims as free up to what the cycle frees on that member, until those frees land** | Chosen. A member that is tight or starved gives no advance, so a full pool is judged as before. |
+
+## The log's next segment (S181)
+
+It was claimed with an eighth left, which under load is less than one commit. Claiming at half would leave half of all idle partitions with an empty segment, in place of an eighth, and small pools have few to spare.
+So the lead is a time, at the pace of the last segment. It also hides a wrong "tight" of under 50 ms: the early claim is refused, and tried again after the next batch.
+
+At first a crowded member got no early claims. But a pool of 1.5 times its data looks crowded about a twentieth of the time, so only a tight or starved one is excepted.
+
+## Deadlines in a full pool (S182)
+
+| Option | Outcome |
+|---|---|
+| Treat `EXPIRE` as a delete | It wedges the pool. A first deadline can lengthen a record by 16 bytes, which nothing repays. This is the sabotage `S182`, and the drill's deletes then time out. |
+| A record with only the deadline | A new format, and a second read for each such key. |
+| **Borrow, but leave half of the room for deletes** | Chosen. The floor for deletes and for shrinking does not move, unlike in [the attempt that failed](bugs/B247-removals-wedge-a-full-pool.md). |
+
+A floor for claims is not enough, since renewals could fill each segment that a delete had borrowed. So they read the reserve's list first.
