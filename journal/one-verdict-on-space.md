@@ -36,12 +36,30 @@ So the lead is a time, at the pace of the last segment. It also hides a wrong "t
 
 At first a crowded member got no early claims. But a pool of 1.5 times its data looks crowded about a twentieth of the time, so only a tight or starved one is excepted.
 
-## Deadlines in a full pool (S182)
+## What the simulator shows
 
-| Option | Outcome |
+`steady-overwrites` has two workers, and four members of 2,048 segments that hold 1.5 times the data. Its logs claim about 13,000 segments.
+
+| | Batches that waited for a claim | Seeds in which a claim was rationed | Seeds in which a put waited for a cycle |
+|---|---|---|---|
+| Claims with an eighth left, one seed | 1,371 | 1 | 0 |
+| Claims 50 ms ahead, 24 seeds | 0 to 5 | 4, up to 9 times | 1, 6 times |
+
+**The aim of never rationing was missed.** With three members, 2 seeds of 24 rationed. Both came just after new segments had been shared out anew, so the balance is the next suspect.
+The drill bounds all three counts together. It does not show the advance's worth, since its cycles are short: with a disk of 2.5 ms, one seed rationed 4 times without advances, and never with them.
+
+`many-small-deletes` once left deletes waiting while a member was down, as in B37. That was 1 seed of 852, and 1,064 seeds of the old code never did. The cause was not found.
+Every member was starved by then, so neither S180 nor S181 was at work.
+
+## Deadlines in a full pool
+
+`EXPIRE` stores its value again, and a first deadline can lengthen a record by 16 bytes, which no cleaning repays. A drill gave deadlines to small keys until they were refused, killed a member, and deleted everything.
+
+| What such writes may borrow of the room for deletes | Seeds in which deletes then failed |
 |---|---|
-| Treat `EXPIRE` as a delete | It wedges the pool. A first deadline can lengthen a record by 16 bytes, which nothing repays. This is the sabotage `S182`, and the drill's deletes then time out. |
-| A record with only the deadline | A new format, and a second read for each such key. |
-| **Borrow, but leave half of the room for deletes** | Chosen. The floor for deletes and for shrinking does not move, unlike in [the attempt that failed](bugs/B247-removals-wedge-a-full-pool.md). |
+| Nothing, as today | 0 of 100 |
+| A quarter | 0 of 98 |
+| Half | 2 of 42 |
+| All | The first, before any member died |
 
-A floor for claims is not enough, since renewals could fill each segment that a delete had borrowed. So they read the reserve's list first.
+So that room is also what takes in a dead member's indexes. `experiments/renewals-from-the-reserve.patch` has the quarter, which has had too few tests to ship.

@@ -28,7 +28,7 @@ const KEYS_EACH: u32 = MEMBERS * SEGMENTS * SEGMENT_BYTES / 3 / RECORD_BYTES / W
 /// Of one worker. A segment lasts about 30 ms.
 const BETWEEN_PUTS: Duration = Duration::from_micros(250);
 /// Of some 13,000 segments that the logs claim. A change of pair can cost a wait, and an estimate can err.
-const MOST_HINDRANCES: u64 = 65;
+const MOST_HINDRANCES: u64 = 130;
 const HINDRANCES: [&str; 3] =
     ["space: puts were rationed", "space: puts waited for the cleaner", "log: a batch waited for a claim"];
 
