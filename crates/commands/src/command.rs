@@ -63,8 +63,10 @@ pub enum ServerCommand {
     Select,
     SlowLog,
     Latency,
-    /// `TENURE.SNAPSHOT slot id cursor count`.
+    /// `TENURE.SNAPSHOT slot id cursor count [WITHCURSOR]`.
     Snapshot,
+    /// `TENURE.CHANGES slot reader cursor bytes [KEEP cursor]`.
+    Changes,
     /// `TENURE.FEED slot id position`.
     Feed,
     /// Of channels, patterns or sharded channels, as is `Unsubscribe`.

@@ -424,6 +424,7 @@ pub(crate) const ROWS: &[Command] = &[
     server("server", "tenure.hot", 1, Server::Hot, "List this node's hottest keys and slots, and their relays"),
     server("server", "tenure.peer", 3, Server::Peer, "Used between nodes, to forward requests"),
     server("server", "tenure.scan", 4, Server::ScanPartition, "List the keys of a slot's partition"),
-    server("server", "tenure.snapshot", 5, Server::Snapshot, "Read a slot's partition as it was at one instant"),
+    server("server", "tenure.snapshot", -5, Server::Snapshot, "Read a slot's partition as it was at one instant"),
+    server("server", "tenure.changes", -5, Server::Changes, "Read the writes that a slot's partition has saved since a cursor"),
     server("server", "tenure.feed", 4, Server::Feed, "List the keys that have changed in a slot's partition"),
 ];

@@ -31,7 +31,7 @@ pub use roll::{Roll, Strip};
 pub use routes::{Layout, Lister, Node, NodeId, PartitionId, Placement, Route, Routes};
 pub use scratch::Scratch;
 pub use script_changes::{ScriptChanges, keep_script};
-pub use work::{Listing, Question, Step, Transaction, VERSION_BYTES, Work};
+pub use work::{Following, Listing, Question, Step, Transaction, VERSION_BYTES, Work};
 
 /// A reply up to this long is not counted by itself.
 pub const FREE_REPLY_BYTES: usize = 1 << 10;

@@ -54,12 +54,14 @@ impl Question {
 }
 
 /// Work that names no key. Most lists or counts a partition's keys.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub enum Listing {
     /// Replies as `TENURE.SCAN` does.
     Scan { from_hash: u32, count: u32, kind: Option<u8> },
     /// Replies as `TENURE.SNAPSHOT` does.
-    Snapshot { id: u64, from_hash: u32, count: u32 },
+    Snapshot { id: u64, from_hash: u32, count: u32, with_cursor: bool },
+    /// Replies as `TENURE.CHANGES` does.
+    Changes(Box<Following>),
     /// Replies as `TENURE.FEED` does.
     Feed { id: u64, from: u64 },
     /// Replies with the number of keys in the partition.
@@ -71,6 +73,27 @@ pub enum Listing {
 impl Listing {
     /// In one page.
     pub const MOST_KEYS: u32 = 10_000;
+}
+
+/// The arguments of `TENURE.CHANGES`.
+#[derive(Clone)]
+pub struct Following {
+    pub reader: u64,
+    /// `None` stands for the log's present end.
+    pub cursor: Option<Bytes>,
+    pub kept: Option<Bytes>,
+    pub bytes: u32,
+}
+
+impl Following {
+    pub const MOST_BYTES: u32 = 4 << 20;
+    pub const MOST_CURSOR_BYTES: usize = 256;
+
+    pub fn is_within_limits(&self) -> bool {
+        let mut cursors = self.cursor.iter().chain(&self.kept);
+        (1..=Following::MOST_BYTES).contains(&self.bytes)
+            && cursors.all(|cursor| (1..=Following::MOST_CURSOR_BYTES).contains(&cursor.len()))
+    }
 }
 
 pub enum Step {

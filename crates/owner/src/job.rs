@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 use bytes::{Bytes, BytesMut};
 use tenure_commands::{Access, STRING};
 use tenure_host::{hooks, prefetch, spawn};
-use tenure_orders::{Answer, Answered, Escorted, Listing, Made, Order, Ordered, Work};
+use tenure_orders::{Answer, Answered, Escorted, Made, Order, Ordered, Work};
 use tenure_resp::{Reply, key_slot};
 use tenure_store::{BUDGET_BYTES, Entry, Keys, Operation, Outcome, Receipt, Refusal, Sending, Share};
 
@@ -78,8 +78,8 @@ impl<N: Neighbour> Owner<N> {
     /// The store runs the orders of each key in the order of these calls.
     #[inline]
     pub(crate) fn submit(self: &Rc<Self>, source: Source<N>) {
-        if let Work::Listing(listing) = source.order().work {
-            return self.start_listing(source, listing);
+        if let Work::Listing(_) = source.order().work {
+            return self.start_listing(source);
         } else if let Work::Listening(_) = source.order().work {
             return self.listen(source);
         }
@@ -88,8 +88,8 @@ impl<N: Neighbour> Owner<N> {
     }
 
     #[cold]
-    fn start_listing(self: &Rc<Self>, source: Source<N>, listing: Listing) {
-        spawn(self.clone().list(source, listing));
+    fn start_listing(self: &Rc<Self>, source: Source<N>) {
+        spawn(self.clone().list(source));
     }
 
     /// S16: not if it could overtake an order that will be sent again, or its front may have given up on it.

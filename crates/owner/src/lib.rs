@@ -16,6 +16,7 @@
 mod bequests;
 mod board;
 mod caller;
+mod changes;
 mod counting;
 mod execution;
 mod fence;

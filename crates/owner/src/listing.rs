@@ -7,41 +7,50 @@ use bytes::Bytes;
 use tenure_commands::type_of;
 use tenure_host::timeout;
 use tenure_orders::gauge::Charge;
-use tenure_orders::{Answer, Listing, PartitionId};
+use tenure_orders::{Answer, Listing, Order, PartitionId, Work};
 use tenure_resp::Protocol;
 use tenure_store::{FeedPage, Length, ScanError};
 
+use crate::changes::{put_key, put_page};
 use crate::job::Source;
 use crate::owner::{Neighbour, Owner};
 
 const LONGEST_SCAN_BYTES: usize = 2 << 20;
 const PAGE_PATIENCE: Duration = Duration::from_secs(2);
-const NO_ROOM_FOR_PAGE: Bytes =
+pub(crate) const NO_ROOM_FOR_PAGE: Bytes =
     Bytes::from_static(b"-TRYAGAIN the node holds too many replies; nothing was changed\r\n");
 
 impl<N: Neighbour> Owner<N> {
-    pub(crate) async fn list(self: Rc<Self>, source: Source<N>, listing: Listing) {
-        let most_bytes = match listing {
-            Listing::Count | Listing::MapLife => 0,
-            Listing::Scan { count, .. } => {
-                LONGEST_SCAN_BYTES.min(count as usize * self.store.limits().key_bytes)
-            }
-            Listing::Snapshot { .. } => self.max_value_bytes,
-            Listing::Feed { .. } => FeedPage::MOST_BYTES,
+    pub(crate) async fn list(self: Rc<Self>, source: Source<N>) {
+        let Order { work: Work::Listing(listing), partition, .. } = source.order() else {
+            unreachable!("only listings come here")
         };
-        let Some(_room) = self.room_for_page(most_bytes).await else {
-            return self.answer(source, Answer::Refused(NO_ROOM_FOR_PAGE));
-        };
-        let answer = match self.run_listing(source.order().partition, listing).await {
-            Ok(reply) => Answer::Reply(reply),
+        let answer = match self.answer_listing(*partition, listing).await {
+            Ok(answer) => answer,
             Err(ScanError::NotOwner) => Answer::Returned,
             Err(ScanError::Refused(refusal)) => self.answer_to(&refusal),
         };
         self.answer(source, answer);
     }
 
+    async fn answer_listing(&self, partition: PartitionId, listing: &Listing) -> Result<Answer, ScanError> {
+        let most_bytes = match listing {
+            Listing::Count | Listing::MapLife => 0,
+            Listing::Scan { count, .. } => {
+                LONGEST_SCAN_BYTES.min(*count as usize * self.store.limits().key_bytes)
+            }
+            Listing::Snapshot { .. } => self.max_value_bytes,
+            Listing::Feed { .. } => FeedPage::MOST_BYTES,
+            Listing::Changes(following) => return self.list_changes(partition, following).await,
+        };
+        let Some(_room) = self.room_for_page(most_bytes).await else {
+            return Ok(Answer::Refused(NO_ROOM_FOR_PAGE));
+        };
+        self.run_listing(partition, listing).await.map(Answer::Reply)
+    }
+
     /// A listing is no job of the store, so it waits here as a job would there. `None` if that took too long.
-    async fn room_for_page(&self, bytes: usize) -> Option<Charge> {
+    pub(crate) async fn room_for_page(&self, bytes: usize) -> Option<Charge> {
         let wait = async {
             let (room, outlet) = (self.pages.reserve(bytes).await, self.store.outlet());
             if let Some(length) = Length::of(bytes).filter(|&length| outlet.is_shut(length)) {
@@ -52,9 +61,10 @@ impl<N: Neighbour> Owner<N> {
         timeout(PAGE_PATIENCE, wait).await
     }
 
-    async fn run_listing(&self, partition: PartitionId, listing: Listing) -> Result<Bytes, ScanError> {
+    async fn run_listing(&self, partition: PartitionId, listing: &Listing) -> Result<Bytes, ScanError> {
         let cursor = |next_hash: Option<u32>| next_hash.map_or(-1, i64::from);
-        Ok(match listing {
+        Ok(match *listing {
+            Listing::Changes(_) => unreachable!("it finds its own room"),
             Listing::Count => {
                 let count = self.store.key_count(partition).await?;
                 self.scratch.encode(Protocol::Resp2, |reply| reply.integer(count as i64))
@@ -85,26 +95,17 @@ impl<N: Neighbour> Owner<N> {
                     reply.bulk(bytes);
                 })
             }
-            Listing::Snapshot { id, from_hash, count } => {
+            Listing::Snapshot { id, from_hash, count, with_cursor } => {
                 let page = self.store.read_pinned(partition, id, from_hash, count as usize).await?;
                 self.scratch.encode(Protocol::Resp2, |reply| {
                     let Some(page) = page else { return reply.null() };
-                    reply.array(2);
+                    reply.array(2 + usize::from(with_cursor));
                     reply.integer(cursor(page.next_hash));
                     reply.array(page.keys.len() + page.pages.len());
-                    // Of another length, so that an earlier release's backup fails, and does not save heads alone.
-                    for (id, bytes) in page.pages {
-                        reply.array(3);
-                        reply.integer(id.collection.cast_signed());
-                        reply.integer(id.number.into());
-                        reply.bulk(bytes);
-                    }
-                    for (key, value) in page.keys {
-                        reply.array(4);
-                        reply.bulk(key);
-                        reply.integer(value.kind.into());
-                        reply.integer(value.deadline_ms.unwrap_or(0) as i64);
-                        reply.bulk(value.bytes);
+                    page.pages.iter().for_each(|(id, bytes)| put_page(reply, *id, Some(bytes)));
+                    page.keys.iter().for_each(|(key, value)| put_key(reply, key, Some(value)));
+                    if with_cursor {
+                        reply.bulk(page.cursor);
                     }
                 })
             }

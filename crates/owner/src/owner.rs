@@ -71,6 +71,8 @@ pub struct Owner<N: Neighbour> {
     pub(crate) begun_orders: Rc<Gauge>,
     /// The replies of listings, while they are being made.
     pub(crate) pages: Rc<Gauge>,
+    /// For writing long pages of changes.
+    pub(crate) encoding: TimeSlice,
     pub(crate) replies: Rc<Replies>,
     /// Of the answers that wait to be sent to callers, and that nothing else counts.
     pub(crate) outgoing_bytes: Rc<Cell<usize>>,
@@ -105,6 +107,7 @@ impl<N: Neighbour> Owner<N> {
             orders: Gauge::new(ORDER_BYTES),
             begun_orders: Gauge::new(BEGUN_ORDER_BYTES),
             pages: Gauge::new(PAGE_BYTES),
+            encoding: TimeSlice::default(),
             replies: Replies::new(store.outlet()),
             outgoing_bytes: Rc::default(),
             receiving: TimeSlice::default(),

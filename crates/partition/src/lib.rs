@@ -6,7 +6,7 @@
 //!             └────> first record of the last run ──> log segment ... tail marker
 //! ```
 //!
-//! - `log` appends batches by CAS on the tail marker, and replays them for a new owner.
+//! - `log` appends batches by CAS on the tail marker, and replays them for a new owner or a reader.
 //! - `index` finds a key: the owner's tail first, then what it inherited, then the checkpoint's pages.
 //! - `cycle` cleans segments and writes the next checkpoint.
 //! - `space` claims and frees segments, and sweeps up orphans.
@@ -52,7 +52,7 @@ pub use error::Error;
 pub use expiry::{Overdue, Review};
 pub use geometry::{KeyHash, Limits};
 pub use index::{Clue, Footprint, Found, Holders, Listed, MOST_KEYS, Nominee, PinnedPage, QuickLookup};
-pub use log::{Key, Write};
+pub use log::{BadCursor, Change, Changed, Changes, ChangesPage, Key, Reading, SavedBatch, Write};
 pub use migrate::{Migrated, copy_indices, migrate, migrate_laggard};
 pub use partition::{Partition, Site, Value};
 pub use prepare::{format_member, found_member};

@@ -13,7 +13,7 @@ use crate::cycle::{Cleaner, MOST_CYCLES};
 use crate::expiry::PutOff;
 use crate::format::place::{Segment, SegmentCopy};
 use crate::index::Index;
-use crate::log::Log;
+use crate::log::{History, Log, Readership};
 use crate::segments::Segments;
 use crate::space::{Demand, Space};
 use crate::{Counters, Error, KeyHash, Limits, Pacer, Timing};
@@ -33,6 +33,7 @@ pub struct Site {
     pub(crate) leases: Leases,
     pub(crate) hearsay: Rc<Hearsay>,
     pub(crate) repair_pace: Pace,
+    pub(crate) readership: Rc<Readership>,
 }
 
 impl Site {
@@ -44,6 +45,7 @@ impl Site {
             leases,
             hearsay: Rc::default(),
             repair_pace: Pace::default(),
+            readership: Rc::default(),
         })
     }
 
@@ -124,6 +126,7 @@ pub struct Partition {
     pub(crate) site: Rc<Site>,
     pub(crate) authority: Rc<Authority>,
     pub(crate) log: RefCell<Log>,
+    pub(crate) history: History,
     pub(crate) index: RefCell<Index>,
     pub(crate) cleaner: RefCell<Cleaner>,
     pub(crate) demand: RefCell<Demand>,
@@ -170,6 +173,7 @@ impl Partition {
         self.tend_demand();
         self.tend_reading();
         self.tend_check();
+        self.tend_pins();
         self.authority.follow_directory();
     }
 

@@ -129,6 +129,7 @@ impl<O: Operation> Ownership<O> {
         let has_puts =
             queues.staged.has_puts && queues.staged.writes.iter().any(|write| write.value.is_some());
         self.stage_feed(queues);
+        self.stage_stamp(queues);
         let other_writes = queues.staged.writes.len();
         if !self.stage_receipts(queues) {
             return false;
@@ -146,6 +147,7 @@ impl<O: Operation> Ownership<O> {
     /// Returns whether the key is known to have had a value.
     fn note_committed(&self, write: &Write) -> bool {
         self.feed.note_committed(write);
+        self.fenced().inspect(|partition| partition.note_stamp(write));
         self.queues.borrow_mut().lines.note_committed(write);
         let values = &mut self.shared.cache.borrow_mut().values;
         match &write.value {

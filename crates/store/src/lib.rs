@@ -35,6 +35,7 @@ mod expiry;
 mod feed;
 mod flight;
 mod gather;
+mod history;
 mod holding;
 mod intake;
 mod job;
@@ -76,4 +77,6 @@ pub use share::{Share, Shares};
 pub use stats::Stats;
 pub use store::{Options, Standing, Store};
 pub use tenure_cache::{Policy, prefetch};
-pub use tenure_partition::{Limits, MOST_KEYS};
+pub use tenure_partition::{
+    BadCursor, Change, Changed, Changes, ChangesPage, Limits, MOST_KEYS, Reading, SavedBatch, Value,
+};

@@ -197,6 +197,7 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
         ClusterScan => return defer_listing(front, connection, call, cluster_scan::scan),
         ScanPartition => return pages::scan_partition(front, connection, request),
         Snapshot => return pages::snapshot(front, connection, request),
+        Changes => return pages::changes(front, connection, request),
         Feed => return pages::feed(front, connection, request),
         Multi | Discard | Unwatch => transaction::begin_or_drop(front, connection, command),
         Watch => return defer(front, connection, call, watch::watch),

@@ -17,7 +17,7 @@ use crate::client::Connection;
 use crate::replies;
 use crate::routing::{MALFORMED_REPLY, ask};
 use crate::state::Front;
-use tenure_orders::{Listing, Work};
+use tenure_orders::{Following, Listing, Work};
 
 const MAX_PAGE_KEYS: i64 = Listing::MOST_KEYS as i64;
 const FULL_PAGE_BYTES: usize = 1 << 20;
@@ -206,15 +206,39 @@ pub fn scan_partition(front: &Rc<Front>, connection: &Rc<Connection>, request: &
     admit(front, connection, request, scan());
 }
 
-/// `TENURE.SNAPSHOT slot id from-hash count`: one page of the slot's partition as it was when `from-hash` was last zero for
+/// `TENURE.SNAPSHOT slot id from-hash count [WITHCURSOR]`: one page of the slot's partition as it was when `from-hash` was last zero for
 /// this `id`. Replies with the next hash or -1 and `[key, kind, deadline, value]` for each key, or with null if that state
-/// is no longer kept.
+/// is no longer kept. The option adds the cursor from which `TENURE.CHANGES` goes on.
 pub fn snapshot(front: &Rc<Front>, connection: &Rc<Connection>, request: &Request) {
     let snapshot = || {
         let count = number::<u32>(request, 4)?.min(MAX_PAGE_KEYS as u32);
-        Ok(Listing::Snapshot { id: number(request, 2)?, from_hash: number(request, 3)?, count })
+        let with_cursor = match Vec::from_iter(request.arguments_from(5).take(2))[..] {
+            [] => false,
+            [option] if option.eq_ignore_ascii_case(b"withcursor") => true,
+            _ => return Err(SYNTAX_ERROR),
+        };
+        Ok(Listing::Snapshot { id: number(request, 2)?, from_hash: number(request, 3)?, count, with_cursor })
     };
     admit(front, connection, request, snapshot());
+}
+
+/// `TENURE.CHANGES slot reader cursor bytes [KEEP cursor]`: the batches that the slot's partition has saved since the cursor.
+pub fn changes(front: &Rc<Front>, connection: &Rc<Connection>, request: &Request) {
+    let cursor = |text: &[u8]| match text.len() {
+        1..=Following::MOST_CURSOR_BYTES => Ok(Bytes::copy_from_slice(text)),
+        _ => Err(front.encode_error("ERR the cursor is damaged, or is of another pool")),
+    };
+    let changes = || {
+        let kept = match Vec::from_iter(request.arguments_from(5).take(3))[..] {
+            [] => None,
+            [option, kept] if option.eq_ignore_ascii_case(b"keep") => Some(cursor(kept)?),
+            _ => return Err(SYNTAX_ERROR),
+        };
+        let bytes = number::<u64>(request, 4)?.clamp(1, Following::MOST_BYTES.into()) as u32;
+        let cursor = Some(request.argument(3)).filter(|text| text != b"$").map(cursor).transpose()?;
+        Ok(Listing::Changes(Box::new(Following { reader: number(request, 2)?, cursor, kept, bytes })))
+    };
+    admit(front, connection, request, changes());
 }
 
 /// `TENURE.FEED slot id position`: the next page of the feed of the slot's partition.

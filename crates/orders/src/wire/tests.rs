@@ -7,7 +7,9 @@ use tenure_resp::{Protocol, Request};
 use tenure_scripts::{Eval, Source};
 
 use super::*;
-use crate::{Answer, Get, Layout, Listing, Order, Question, Sending, Step, Transaction, Work, key_from};
+use crate::{
+    Answer, Following, Get, Layout, Listing, Order, Question, Sending, Step, Transaction, Work, key_from,
+};
 
 const LAYOUT: Layout = Layout { pool_id: 1, partitions: 16, copies: 2 };
 
@@ -35,7 +37,14 @@ fn to_owner() -> Vec<BytesMut> {
         Work::Versions(Box::new(call(&["WATCH", "k"]))),
         Work::Transaction(Arc::new(Transaction::new(vec![(Bytes::from("k"), 9)], steps))),
         Work::Listing(Listing::Scan { from_hash: 1, count: 2, kind: Some(0) }),
-        Work::Listing(Listing::Snapshot { id: 1, from_hash: 2, count: 3 }),
+        Work::Listing(Listing::Snapshot { id: 1, from_hash: 2, count: 3, with_cursor: false }),
+        Work::Listing(Listing::Snapshot { id: 1, from_hash: 2, count: 3, with_cursor: true }),
+        Work::Listing(Listing::Changes(Box::new(Following {
+            reader: 1,
+            cursor: None,
+            kept: Some("0a".into()),
+            bytes: 2,
+        }))),
         Work::Listing(Listing::Feed { id: 1, from: 2 }),
         Work::Listing(Listing::Count),
         Work::Listing(Listing::MapLife),

@@ -22,7 +22,7 @@ use tenure_scripts::{Eval, Source};
 
 use super::{Malformed, REQUEST_LIMITS, put_piece, take_piece};
 use crate::news::Listening;
-use crate::{Escorted, Listing, Question, Step, Transaction, Work};
+use crate::{Escorted, Following, Listing, Question, Step, Transaction, Work};
 
 pub const CALL: u8 = 0;
 const QUESTION: u8 = 1;
@@ -34,6 +34,9 @@ const SNAPSHOT: u8 = 6;
 const EVAL: u8 = 7;
 const MAP_LIFE: u8 = 8;
 const FEED: u8 = 24;
+const CHANGES: u8 = 25;
+/// Of a kind of its own, so that an owner that has no cursors refuses it.
+const SNAPSHOT_WITH_CURSOR: u8 = 26;
 const LISTENING: u8 = 9;
 pub const GET: u8 = 10;
 const ESCORTED: u8 = 32;
@@ -71,11 +74,18 @@ pub fn encode_work(work: &Work, version: u16, output: &mut BytesMut) -> u8 {
             output.put_slice(&[u8::from(kind.is_some()), kind.unwrap_or_default()]);
             SCAN
         }
-        Work::Listing(Listing::Snapshot { id, from_hash, count }) => {
+        Work::Listing(Listing::Snapshot { id, from_hash, count, with_cursor }) => {
             output.put_u64_le(*id);
             output.put_u32_le(*from_hash);
             output.put_u32_le(*count);
-            SNAPSHOT
+            if *with_cursor { SNAPSHOT_WITH_CURSOR } else { SNAPSHOT }
+        }
+        Work::Listing(Listing::Changes(following)) => {
+            output.put_u64_le(following.reader);
+            output.put_u32_le(following.bytes);
+            put_piece(output, following.cursor.as_deref().unwrap_or_default());
+            put_piece(output, following.kept.as_deref().unwrap_or_default());
+            CHANGES
         }
         Work::Listing(Listing::Feed { id, from }) => {
             output.put_u64_le(*id);
@@ -203,10 +213,18 @@ pub fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
             let kind = (body.try_get_u8()? != 0).then_some(body.try_get_u8()?);
             return Ok(Work::Listing(Listing::Scan { from_hash, count, kind }));
         }
-        SNAPSHOT => {
+        SNAPSHOT | SNAPSHOT_WITH_CURSOR => {
             let (id, from_hash, count) =
                 (body.try_get_u64_le()?, body.try_get_u32_le()?, body.try_get_u32_le()?);
-            return Ok(Work::Listing(Listing::Snapshot { id, from_hash, count }));
+            let with_cursor = kind == SNAPSHOT_WITH_CURSOR;
+            return Ok(Work::Listing(Listing::Snapshot { id, from_hash, count, with_cursor }));
+        }
+        CHANGES => {
+            let (reader, bytes) = (body.try_get_u64_le()?, body.try_get_u32_le()?);
+            let mut cursor = || take_piece(&mut body).map(|text| (!text.is_empty()).then(|| text.freeze()));
+            let following = Following { reader, cursor: cursor()?, kept: cursor()?, bytes };
+            let is_sound = following.is_within_limits();
+            return is_sound.then(|| Work::Listing(Listing::Changes(Box::new(following)))).ok_or(Malformed);
         }
         FEED => {
             return Ok(Work::Listing(Listing::Feed {

@@ -16,7 +16,7 @@ use crate::format::root::{LogPosition, Root};
 use crate::format::seat::Bid;
 use crate::index::{Checkpoint, Index, Inherited, Tail};
 use crate::log::{
-    Log, LoneBatches, Replay, Settled, Walk, Write, can_settle, longest, read_open_run, settle,
+    History, Log, LoneBatches, Replay, Settled, Walk, Write, can_settle, longest, read_open_run, settle,
 };
 use crate::segments::Segments;
 use crate::space::Purpose;
@@ -298,11 +298,13 @@ impl Partition {
             shortcuts: Shortcuts::new(),
         };
         site.segments.bad_copies.add_owner(id);
+        let history = History::new(site, choice.1.rank.epoch);
         Rc::new(Partition {
             id,
             site: site.clone(),
             authority: Authority::new(site, id, choice, replay.position),
             log: log.into(),
+            history,
             index: index.into(),
             cleaner: Default::default(),
             put_off: Default::default(),

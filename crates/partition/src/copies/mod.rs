@@ -32,6 +32,7 @@ pub use self::departure::{
 };
 pub use self::exposure::{capacity_without_a_zone, exposed_bytes, zone_warning};
 pub(crate) use self::pace::{Pace, Service};
+pub(crate) use self::parting::is_parting;
 pub use self::partners::give_up_last_writes;
 pub use self::repair::{Progress, RepairError, cancel_repair, repair};
 pub use self::returning::is_dispensable;

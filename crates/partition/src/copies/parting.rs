@@ -43,6 +43,11 @@ fn key_of(member: MemberId) -> [u8; 2] {
     [b'e', member.0.try_into().expect("a pool has at most 256 members")]
 }
 
+/// Of a hidden key.
+pub(crate) fn is_parting(key: &[u8]) -> bool {
+    matches!(*key, [_, member] if key == key_of(MemberId(member.into())))
+}
+
 impl Parting {
     fn new(pool: &Pool, member: MemberId, Root { rank, run, .. }: Root, end: Option<LogPosition>) -> Parting {
         let rest = |end: LogPosition| {

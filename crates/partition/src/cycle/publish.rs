@@ -123,6 +123,7 @@ impl Partition {
         let checkpoint = Checkpoint::new(self.id, manifest, manifest_parts, packed.page_bytes);
         let dead = snapshot.unneeded(checkpoint.segments().collect());
         self.keep_open(survivors_end.filter(|_| folded_on.is_none()), pages_end, &dead);
+        self.extend_trail();
         self.install(snapshot, checkpoint, shortcuts);
         tracing::debug!(
             partition = self.id,

@@ -5,27 +5,26 @@
 //! A pin lives only in its owner's memory, and its reader must start again if it is lost.
 
 use std::collections::BTreeMap;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use tenure_collections::PageId;
-use tenure_host::{Instant, next_turn, now, sleep, spawn};
+use tenure_host::{Instant, hooks, next_turn, now};
 use tenure_pool::Lane;
 
 use super::listing::{Window, within};
 use super::verdict::{Order, Verdict, judge};
 use super::{Checkpoint, Inherited};
 use crate::format::place::{Pointer, Segment};
-use crate::log::Chain;
+use crate::log::{Chain, LogCursor};
 use crate::{Error, Partition, Value};
 
 /// Of one partition. Each takes less memory than the tail did.
 const MOST_PINS: usize = 4;
 /// A pin that nobody has read for this long is dropped.
 const LONGEST_IDLE: Duration = Duration::from_secs(30);
-const REVIEW_PAUSE: Duration = Duration::from_millis(100);
 /// A page ends here, unless its first value is longer.
 const PAGE_BYTES: usize = 256 << 10;
 /// As many pointers as are sorted in one turn.
@@ -37,6 +36,8 @@ struct Pin {
     inherited: Rc<Inherited>,
     checkpoint: Rc<Checkpoint>,
     chain: Chain,
+    /// H5: it has every batch before this, and none after.
+    cursor: LogCursor,
 }
 
 struct Holder {
@@ -51,9 +52,8 @@ struct Holder {
 #[derive(Default)]
 pub(crate) struct Pins {
     holders: BTreeMap<u64, Holder>,
-    /// Dead but for a pin. If this owner goes, its successor's sweep finds them.
+    /// Dead but for a pin, or a reader's hold. If this owner goes, its successor's sweep finds them.
     withheld: Vec<Segment>,
-    is_reviewed: bool,
 }
 
 impl Pins {
@@ -69,6 +69,8 @@ pub struct PinnedPage {
     /// Of collections, whose heads may come earlier or later, or be gone.
     pub pages: Vec<(PageId, Bytes)>,
     pub next_hash: Option<u32>,
+    /// For [`Partition::read_changes`], to go on from the pin's instant.
+    pub cursor: String,
 }
 
 impl Partition {
@@ -84,8 +86,9 @@ impl Partition {
             self.pin(id).await?;
         }
         let Some(pin) = self.use_pin(id) else { return Ok(None) };
+        let cursor = self.cursor_text(if hooks::sabotaged("H5") { self.cursor_at_end() } else { pin.cursor });
         if count == 0 {
-            return Ok(Some(PinnedPage { next_hash: Some(from_hash), ..PinnedPage::default() }));
+            return Ok(Some(PinnedPage { next_hash: Some(from_hash), cursor, ..PinnedPage::default() }));
         }
         let page = self.despite_cleaning(async || self.read_page(&pin, from_hash, count).await).await;
         // Its segments may have been freed during the read, which is no damage.
@@ -97,7 +100,7 @@ impl Partition {
         if is_lost || matches!(page, Ok(PinnedPage { next_hash: None, .. })) {
             self.cleaner.borrow_mut().pins.holders.remove(&id);
         }
-        if is_lost { Ok(None) } else { page.map(Some) }
+        if is_lost { Ok(None) } else { page.map(|page| Some(PinnedPage { cursor, ..page })) }
     }
 
     fn use_pin(&self, id: u64) -> Option<Rc<Pin>> {
@@ -125,10 +128,8 @@ impl Partition {
             let generations = segments.map(|segment| segment.generation).collect();
             pins.holders
                 .insert(id, Holder { pin: None, checkpoint: checkpoint.clone(), generations, used_at });
-            if !std::mem::replace(&mut pins.is_reviewed, true) {
-                spawn(review_pins(Rc::downgrade(self)));
-            }
-            (Pin { tail, inherited: index.inherited.clone(), checkpoint, chain: log.chain.clone() }, used_at)
+            let (inherited, chain) = (index.inherited.clone(), log.chain.clone());
+            (Pin { tail, inherited, checkpoint, chain, cursor: self.cursor_at_end() }, used_at)
         };
         for run in pin.tail.chunks_mut(RUN) {
             next_turn().await;
@@ -170,7 +171,7 @@ impl Partition {
         Ok(page)
     }
 
-    /// Frees what a committed checkpoint has made dead (S8): at once, or when no pin reads it.
+    /// Frees what a committed checkpoint has made dead (S8): at once, or when no pin or hold keeps it.
     pub(crate) fn free_unless_pinned(&self, mut dead: Vec<Segment>) {
         let (pins, space) = (&mut self.cleaner.borrow_mut().pins, &self.site.space);
         pins.holders.retain(|_, holder| holder.used_at.elapsed() < LONGEST_IDLE);
@@ -181,27 +182,23 @@ impl Partition {
             pins.holders.clear();
         }
         pins.withheld = dead.extract_if(.., |segment| pins.reach(segment.generation)).collect();
+        pins.withheld.extend(self.take_held(&mut dead));
         space.free(dead, self.epoch());
         // The cache's budget counts only the present checkpoint's pages.
         let present = self.index.borrow().checkpoint.clone();
         let earlier = pins.holders.values().filter(|holder| !Rc::ptr_eq(&holder.checkpoint, &present));
         earlier.for_each(|holder| holder.checkpoint.drop_pages_beyond(0));
     }
-}
 
-async fn review_pins(partition: Weak<Partition>) {
-    loop {
-        sleep(REVIEW_PAUSE).await;
-        let Some(partition) = partition.upgrade() else { return };
+    /// For every moment that passes.
+    pub(crate) fn tend_pins(&self) {
+        let has_any = {
+            let pins = &self.cleaner.borrow().pins;
+            !pins.holders.is_empty() || !pins.withheld.is_empty()
+        };
         // An owner that has lost touch with its seats may have judged by a history that has since been undone (S15).
-        if !partition.can_confirm() {
-            continue;
-        }
-        partition.free_unless_pinned(Vec::new());
-        let pins = &mut partition.cleaner.borrow_mut().pins;
-        if pins.holders.is_empty() {
-            pins.is_reviewed = false;
-            return;
+        if has_any && self.can_confirm() {
+            self.free_unless_pinned(Vec::new());
         }
     }
 }

@@ -6,6 +6,7 @@
 mod append;
 mod encode;
 mod foresight;
+mod history;
 mod layout;
 mod lone;
 mod overlap;
@@ -17,6 +18,8 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
+pub use history::{BadCursor, Change, Changed, Changes, ChangesPage, Reading, SavedBatch};
+pub(crate) use history::{History, LogCursor, Readership};
 pub(crate) use lone::LoneBatches;
 pub(crate) use remains::Holes;
 pub(crate) use replay::Replay;

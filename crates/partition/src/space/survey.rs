@@ -121,6 +121,7 @@ impl Space {
 
     /// Lets this worker sweep the partition's orphans, from now until it drops the partition.
     pub fn watch_over(&self, partition: &Rc<Partition>, is_takeover: bool) {
+        partition.expect_readers();
         self.fenced.borrow_mut().insert(partition.id, Rc::downgrade(partition));
         if is_takeover {
             partition.usual_members().into_iter().for_each(|member| self.sweep_soon(member));
@@ -235,6 +236,7 @@ impl Space {
                 && (!self.unreached.borrow().contains(&header.generation())
                     || hooks::sabotaged("C11.unnamed"))
                 && !owned.reaches(copy, header.generation())
+                && !owned.holds_orphan(copy.member, header.generation())
         })
     }
 

@@ -85,7 +85,7 @@ impl Run<'_> {
     /// One that presses on the rule, and has yet to break it.
     pub fn exposing(seed: u64, rule: &str) -> Self {
         // A second copy would hide the breaks of some S rules.
-        let copies = Some(if rule.starts_with(['C', 'M']) { 2 } else { 1 });
+        let copies = Some(if rule.starts_with(['C', 'H', 'M']) { 2 } else { 1 });
         Run { recipe: Some(Recipe::exposing(rule)), copies, ..Run::new(seed) }
     }
 

@@ -53,7 +53,7 @@ impl Time {
         Time { earliest_ms: unix_ms, latest_ms: unix_ms }
     }
 
-    fn is_in_doubt(self) -> bool {
+    pub(crate) fn is_in_doubt(self) -> bool {
         self.latest_ms.abs_diff(self.earliest_ms) > FAR_MS
     }
 

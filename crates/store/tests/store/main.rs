@@ -8,6 +8,7 @@ mod expiries;
 mod fairness;
 mod floods;
 mod frames;
+mod history;
 mod losses;
 mod pages;
 mod patience;

@@ -14,6 +14,7 @@ mod fleet_health;
 mod forwarding;
 mod gateway;
 mod given_up;
+mod history;
 mod hot_keys;
 mod inspection;
 mod leaving;

@@ -12,6 +12,7 @@ mod following;
 mod forwarding;
 mod gateway;
 mod hidden;
+mod history;
 mod last_root;
 mod levels;
 mod listening;
@@ -257,6 +258,12 @@ pub enum Drill {
     EarlierHeir,
     /// A drill: a feed of changed keys is followed through crashes and moves, and then too late
     Feed,
+    /// A drill: a reader follows the log through cuts, moves and takeovers
+    History,
+    /// A drill: a reader has batches that an heir cuts off and appends again
+    RepeatingHeir,
+    /// A drill: a reader keeps up through checkpoints, and then holds on to an old cursor
+    LateReader,
     /// A drill: a user loses a right while its requests wait
     LostRight,
     /// A drill: clients overlook errors, and send before they read
@@ -284,6 +291,8 @@ impl Drill {
             ScatteredShrinking | ExpiredField | Feed | LostRight | CarelessClients => None,
             Relays | Followers | Unsubscribing | UnreadFields | RepeatedReading => None,
             EarlierHeir => Some(2),
+            History | LateReader => None,
+            RepeatingHeir => Some(2),
             Overlaps | GatewaysSearch => Some(2),
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove | Clones | PlainCopy | MixedCopies => Some(2),
             OutdatedCopy => Some(2),
@@ -328,6 +337,7 @@ impl Drill {
             Drill::SweptCheckpoint | Drill::MissedByOne | Drill::StoppedInADrain => (SEGMENTS, 2),
             Drill::LargeIndex => (reserves::LARGE_INDEX_SEGMENTS, 4),
             Drill::Feed | Drill::UnreadFields => (4 * SEGMENTS, 1),
+            Drill::History | Drill::RepeatingHeir | Drill::LateReader => (history::MEMBER_SEGMENTS, 1),
             Drill::ScatteredShrinking => (reserves::SCATTERED_SEGMENTS, 1),
             Drill::ManySmallDeletes => (reserves::MANY_PARTITIONS_SEGMENTS, reserves::MANY_PARTITIONS),
             _ => (SEGMENTS, 1),
@@ -357,6 +367,9 @@ impl Drill {
                 | Drill::EarlierHeir
                 | Drill::UnreadFields
                 | Drill::Expiries
+                | Drill::History
+                | Drill::RepeatingHeir
+                | Drill::LateReader
         ) {
             setup.wall_skew_ms = 0;
         }
@@ -439,6 +452,9 @@ impl Drill {
             Drill::FewClocks => clocks::keep_keys_in_doubt(cluster).await,
             Drill::StoppedClock => clocks::set_deadlines_after_a_pause(cluster).await,
             Drill::Feed => feeds::follow_a_feed(cluster).await,
+            Drill::History => history::follow_through_faults(cluster).await,
+            Drill::RepeatingHeir => history::follow_an_heir_that_repeats(cluster).await,
+            Drill::LateReader => history::fall_behind(cluster).await,
             Drill::UnreadFields => clocks::end_unread_fields(cluster).await,
             Drill::EarlierHeir => clocks::move_to_an_earlier_time(cluster).await,
             Drill::RepeatedReading => clocks::repeat_a_reading(cluster).await,

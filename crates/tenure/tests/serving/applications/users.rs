@@ -194,6 +194,7 @@ fn open_connections_follow_the_file_and_a_bad_one_changes_nothing() {
     eventually("the new rules apply", || plain.call("GET other") == Value::Null);
     assert_eq!(plain.pipeline(&["UNWATCH", "WATCH other"]).unwrap(), [ok(), ok()]);
     assert_error(plain.call("TENURE.SNAPSHOT 0 1 0 10"), "NOPERM");
+    assert_error(plain.call("TENURE.CHANGES 0 1 $ 10"), "NOPERM");
     assert_error(queueing.call("EXEC"), "NOPERM");
     assert_error(blocked.receive().unwrap(), "NOPERM");
     assert!(subscriber.is_closed() && reader.is_closed());

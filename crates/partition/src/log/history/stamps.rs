@@ -1,0 +1,124 @@
+//! H2: while a partition has readers, the first batch of each second writes a **stamp** under a hidden key.
+//!
+//! The batches that follow it have that second only if the same stay wrote them. Another owner may have had no readers, or be
+//! of a release that writes no stamps, and nothing in the log marks where its batches begin.
+
+use std::cell::Cell;
+
+use bytes::{Buf, Bytes};
+use tenure_host::hooks;
+
+use crate::format::manifest::Tally;
+use crate::format::place::UNIT;
+use crate::{Key, KeyHash, Partition, Value, Write};
+
+/// Short enough not to be counted, so that no `SET` looks for a mark on its account.
+pub(super) const KEY: &[u8] = b"w";
+const RECORD_BYTES: usize = 2 * UNIT;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Stamp {
+    pub unix_second: u32,
+    /// Of the stay that wrote it.
+    pub epoch: u32,
+}
+
+impl Stamp {
+    pub const BYTES: usize = 8;
+
+    pub fn encode(self) -> [u8; Stamp::BYTES] {
+        (u64::from(self.epoch) << 32 | u64::from(self.unix_second)).to_le_bytes()
+    }
+
+    pub fn decode(mut bytes: &[u8]) -> Option<Stamp> {
+        let stamp = Stamp { unix_second: bytes.try_get_u32_le().ok()?, epoch: bytes.try_get_u32_le().ok()? };
+        (stamp.unix_second > 0).then_some(stamp)
+    }
+
+    pub fn of(value: Option<&Value>) -> Option<Stamp> {
+        Stamp::decode(&value?.bytes)
+    }
+}
+
+/// What one stay knows of them.
+pub(super) struct Stamps {
+    /// Its own last one, unless it has deleted that.
+    saved: Cell<Option<Stamp>>,
+    /// It has had readers. Until then a batch does not even look for a stamp in flight.
+    may_have_any: Cell<bool>,
+    /// The last owner's, for as long as no batch of this stay can lie between that one's stamp and the next.
+    last_epoch: Cell<Option<u32>>,
+}
+
+impl Stamps {
+    pub fn after(last_epoch: u32) -> Stamps {
+        Stamps { saved: Cell::new(None), may_have_any: false.into(), last_epoch: Some(last_epoch).into() }
+    }
+
+    pub fn saved(&self) -> Option<Stamp> {
+        self.saved.get()
+    }
+}
+
+impl Partition {
+    /// Whether the last owners had readers. What is inherited is known only by its hash, so this is a hint.
+    pub(super) fn has_stamp_since_checkpoint(&self) -> bool {
+        let (index, hash) = (self.index.borrow(), self.site.hash_in(KEY, true).filed);
+        // C8: what an heir has appended again is in its own tail.
+        if let Some(newest) = index.tail.find(hash, || KEY) {
+            return !newest.deleted;
+        }
+        index.inherited.find(hash).first().is_some_and(|(_, newest)| {
+            newest.tally() == Tally::Neither
+                && newest.starts_value()
+                && newest.pointer(0).length() == RECORD_BYTES
+        })
+    }
+
+    /// What a batch that is about to leave must write besides. `in_flight` finds a key's newest write in the batches
+    /// before it, without which it is never saved (S30). `unix_second` gives `None` if the time is in doubt.
+    #[inline]
+    pub fn next_stamp<'a>(
+        &self,
+        in_flight: impl FnOnce(KeyHash, &[u8]) -> Option<&'a Write>,
+        unix_second: impl FnOnce() -> Option<u32>,
+    ) -> Option<Write> {
+        let (history, stamps) = (&self.history, &self.history.stamps);
+        let has_readers = history.readership.has_readers() || history.is_in_grace();
+        if !has_readers && !stamps.may_have_any.get() {
+            stamps.last_epoch.set(None);
+            return None;
+        }
+        stamps.may_have_any.set(true);
+        let hash = self.site.hash_in(KEY, true);
+        let last = in_flight(hash, KEY).map_or(stamps.saved(), |write| Stamp::of(write.value.as_ref()));
+        let due = has_readers
+            .then(unix_second)
+            .flatten()
+            .map(|unix_second| Stamp { unix_second, epoch: self.epoch() });
+        if due.is_none() && last.is_none() {
+            stamps.last_epoch.set(None);
+        }
+        if due == last || last.is_some() && hooks::sabotaged("H2") {
+            return None;
+        }
+        let bytes = due.map(|stamp| Bytes::copy_from_slice(&stamp.encode()));
+        let value = bytes.map(|bytes| Value { kind: 0, deadline_ms: None, bytes });
+        Some(Write { key: Key::from_slice(KEY), hash, value })
+    }
+
+    /// For each write, at the moment that it becomes visible.
+    #[inline]
+    pub fn note_stamp(&self, write: &Write) {
+        if write.hash.is_hidden && write.key[..] == *KEY {
+            self.history.stamps.saved.set(Stamp::of(write.value.as_ref()));
+        }
+    }
+
+    /// Whether this owner knows that every batch between the stamp and the next is of the stay that wrote it.
+    pub(super) fn vouches_for(&self, stamp: Stamp) -> bool {
+        stamp.epoch == self.epoch()
+            || Some(stamp.epoch) == self.history.stamps.last_epoch.get()
+            || hooks::sabotaged("H2.stay")
+    }
+}

@@ -1,0 +1,42 @@
+//! The store's part of the history: the time that batches carry (H2), and a confirmed answer for readers (H1).
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_partition::{Changes, Partition, Reading};
+use tenure_pool::PartitionId;
+
+use crate::ownership::{Ownership, Queues};
+use crate::{Operation, ScanError, Store};
+
+const CLOCK_PATIENCE: Duration = Duration::from_secs(2);
+
+impl<O: Operation> Ownership<O> {
+    /// For the batch that is about to leave. It waits for no clock, and is no put.
+    #[inline]
+    pub fn stage_stamp(&self, queues: &mut Queues<O>) {
+        let Some(partition) = self.fenced().filter(|_| !queues.staged.writes.is_empty()) else { return };
+        let unix_second = || {
+            let time = Some(self.shared.clock.time()).filter(|time| !time.is_in_doubt())?;
+            u32::try_from(time.earliest_ms / 1000).ok()
+        };
+        if let Some(stamp) = partition.next_stamp(|hash, key| queues.flying.find(hash, key), unix_second) {
+            queues.staged.write(stamp.hash, &stamp.key, stamp.value);
+        }
+    }
+}
+
+impl<O: Operation> Store<O> {
+    /// Also returns a Unix time in ms. Once a page is the last, the reader has every write that was answered before then.
+    pub async fn read_changes(
+        &self,
+        id: PartitionId,
+        reading: &Reading,
+    ) -> Result<(Changes, u64), ScanError> {
+        let read = async |partition: &Rc<Partition>| {
+            let time = self.clock().confirmed_time(CLOCK_PATIENCE).await?;
+            Ok((partition.read_changes(reading).await?, time.earliest_ms))
+        };
+        Ok(self.as_owner(id, read).await?)
+    }
+}
