@@ -87,7 +87,7 @@ impl Partition {
         let space = &self.site.space;
         if self.tail_urgency().0 >= LATE {
             Some("tail")
-        } else if space.is_any_tight(&self.usual_members()) {
+        } else if space.room(&self.usual_members()).is_tight {
             Some("space")
         } else {
             (space.cycles.get() >= MOST_CYCLES).then_some("queue")
