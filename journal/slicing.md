@@ -22,7 +22,7 @@ Small steps share a slice, so a small partition's cycle rests only a few times.
 
 Shortcuts used to be rewritten while the checkpoint was installed. Now a copy is rewritten in slices beforehand. The tail is dealt into buckets, and each is sorted when the merge reaches it.
 
-A sliced cycle holds its claims longer, which made workers think that space was tight. Every sliced build below also had two cures for that, **which are not in this tree:** an unhurried cycle's claims counted as free, and a log claimed its next segment earlier. Without them nothing was measured.
+A sliced cycle holds its claims longer, which made workers think that space was tight. Every sliced build below also had a form of two cures for that: an unhurried cycle's claims count as free (S180), and a log claims its next segment earlier (S181). Without them nothing was measured.
 
 ## Evenings
 
