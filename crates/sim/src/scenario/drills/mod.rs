@@ -1,6 +1,7 @@
 //! Hazards that need several faults at exact steps, which chance seldom lines up. A script places the faults,
 //! and the seed still chooses the timing.
 
+mod abandoning;
 mod actor;
 mod bursts;
 mod careless;
@@ -190,6 +191,8 @@ pub enum Drill {
     TwoLosses,
     /// A drill: records rot in segments that are otherwise dead
     RottenRecords,
+    /// A drill: cycles are abandoned at every step
+    AbandonedCycles,
     /// A drill: hidden keys have the same bytes as clients' keys
     SharedNames,
     /// A drill: writes whose replies are lost are sent again, through stalls and changes of owner
@@ -285,6 +288,7 @@ impl Drill {
                 Some(2)
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes | SteadyOverwrites => Some(2),
+            AbandonedCycles => None,
             NewerSeats | StarvedGateway | UncarriedReads | SlowCallers => None,
             UndeclaredKeys | BlockedClients | Subscribers | ReplacedFunction | NewEvents => None,
             Expiries | ScriptMessages | AbandonedLoad => None,
@@ -463,6 +467,7 @@ impl Drill {
             Drill::SlowNodes => cluster.avoids_slow_nodes().await,
             Drill::TwoLosses => losses::two_losses(cluster).await,
             Drill::RottenRecords => cluster.cast(&Cues::default(), rot::own_rotten_records).await,
+            Drill::AbandonedCycles => cluster.cast(&Cues::default(), abandoning::abandon_at_every_step).await,
             Drill::SharedNames => hidden::share_names(cluster).await,
             Drill::Overlaps => overlaps::fail_with_batches_in_flight(cluster).await,
             Drill::Repeats => repeats::send_again(cluster).await,
