@@ -50,6 +50,8 @@ Read these first, in order.
 | [standing-orders](standing-orders.md) | Repair that outlives its command, and losses that are declared with nobody awake |
 | [hidden-keys](hidden-keys.md) | A second namespace in the index |
 | [cycles-at-once](cycles-at-once.md) | What limits pure writes, once the disk does not |
+| [slicing](slicing.md) | One scheduler for a worker's background work |
+| [one-verdict-on-space](one-verdict-on-space.md) | One verdict on free space |
 | [steady-cleaning](steady-cleaning.md) | The pace of cleaning, and the size of partitions |
 | [requests-of-the-disk](requests-of-the-disk.md) | What a put costs a memory node and its disk |
 | [folding](folding.md) | Folding: losing a zone, and writing on |
@@ -98,6 +100,7 @@ Read these first, in order.
 | [evening](evening.md) | Why seconds are late; overload without moves; the pace of moves; relays only for a strained owner |
 | [balancing-work](balancing-work.md) | Whether a saturated fleet balances requests or their cost |
 | [following-the-load](following-the-load.md) | Levelling a pressed fleet, and what a freeze costs |
+| [door](door.md) | What a front admits under overload |
 | [overload](overload.md) | Fairness, and why nothing is refused |
 | [hot-keys](hot-keys.md) | Relays that ask, or copies that are invalidated |
 | [whom-a-connection-reaches](whom-a-connection-reaches.md) | Proving pool and node, two nodes under one address, and sharing out descriptors |
@@ -111,6 +114,8 @@ Read these first, in order.
 | [standing-still](standing-still.md) | When partitions move |
 | [receivers-set-the-pace](receivers-set-the-pace.md) | Who starts a move, and stopping for one commit |
 | [evening-events](evening-events.md) | What makes the evening late |
+| [stalled-members](stalled-members.md) | Cutting at once or a spare run, for a memory node that stalls briefly; built, and not merged |
+| [planned-heirs](planned-heirs.md) | Heirs that leave the fleet level after any loss; designed, and not built |
 | [slow-nodes](slow-nodes.md) | Nodes that are slow but alive |
 
 ## Collections
@@ -135,6 +140,7 @@ Read these first, in order.
 | [scanning-each-node](scanning-each-node.md) | Fixed shares, and then one node that lists everything |
 | [tls](tls.md) | Where TLS goes |
 | [transfer](transfer.md) | Backup, restore and import as ordinary clients; one instant for each slot; following a live source |
+| [history-cursor](history-cursor.md) | Reading the log as a history |
 | [export](export.md) | A way out: export, and the feed that it follows |
 | [gateway](gateway.md) | The gateway |
 | [forwarding](forwarding.md) | What a forwarded request costs, and the pacing of batches |
@@ -156,6 +162,9 @@ Read these first, in order.
 | [test-code](test-code.md) | Which harnesses and clients were merged |
 | [steady-tests](steady-tests.md) | Why tests failed now and then, how many run at once, and CI's two tiers |
 | [simulation](simulation.md) | How the simulator is built, and every bug that it found |
+| [simulated-processor](simulated-processor.md) | What simulated work costs, and the simulated evening |
+| [breaking-the-fixes](breaking-the-fixes.md) | An independent attempt to break each fix since 513b6629 |
+| [recorded-check-of-1372c49e](recorded-check-of-1372c49e.md) | The recorded loads under faults, and an attempt to break the rule for given-up writes |
 | [outside-check](outside-check.md) | Checking the promises with no code in common, and each run's results |
 | [generating-load](generating-load.md) | Load that measures the server and not the generator |
 | [checking-every-answer](checking-every-answer.md) | Checking linearizability at a benchmark's rates |

@@ -15,6 +15,8 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B457](B457-stores-pass-the-budget.md) | Commands that store 100,000 long members pass the budget | Not reached |
 | [B458](B458-counting-scripts-use-up-interpreters.md) | Scripts that use `PUBLISH`'s result are slow, and use up the interpreters | Caused by B421's fix, which stays because that bug was worse |
 | [B508](B508-scan-repeats-after-restarts.md) | After a rolling restart, a cluster client's scan repeats every key | Ending the repeats loses keys for clients with older maps |
+| [B542](B542-tagged-scan-repeats.md) | A scan of every node for one hash tag repeats its keys | Caused by B507's fix. Ending the repeats brings that back |
+| [B570](B570-leaver-keeps-its-keys.md) | A leaver keeps its keys while another node reaches only one memory node | Not reached |
 
 ## Partly fixed
 
@@ -34,6 +36,8 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B406](B406-tests-assume-a-quick-machine.md) | Tests that assumed a quick machine | Six tests still fail when their nodes have a small part of a core. Two failures did not repeat |
 | [B423](B423-waiter-of-two-keys-passes.md) | A client that waits for two keys passes an earlier one | Not if a push comes during its try |
 | [B444](B444-celery-exits-after-outage.md) | A Celery worker exited for good after an outage of 5 s | Not for a worker with a write in flight |
+| [B529](B529-full-pool-refuses-expire.md) | A full pool refuses `EXPIRE`, and `status` does not say that it is full | `EXPIRE` is still refused |
+| [B560](B560-hasty-write-lands-late.md) | A write with a short time-out landed late | Time-outs under 200 ms are against [an assumption](../../docs/promises.md#assumptions) |
 
 ## Fixed
 
@@ -235,6 +239,9 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B513](B513-node-redis-hears-twice.md) | After a join, node-redis hears sharded messages twice |
 | [B520](B520-gathered-replies-have-no-limit.md) | `MGET` over several slots has no limit on memory |
 | [B530](B530-paused-node-wedges-lane.md) | A short pause stops a node's way to a partition for good |
+| [B540](B540-accepted-loss-forgets-a-receipt.md) | After an accepted loss, a repeated write ran twice |
+| [B541](B541-closing-client-fails-gatherers.md) | A client that closed during a long `MGET` failed those that waited behind it |
+| [B561](B561-waiting-loaders-are-refused.md) | Several bulk loaders were refused after any wait of 150 ms |
 | [No number](long-reply-is-copied-in-one-turn.md) | A write's long reply is copied in one turn |
 
 ## What the fixes still lack
