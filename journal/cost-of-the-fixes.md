@@ -92,3 +92,46 @@ The ranges overlap, so this shows neither a cost nor a gain. The host withheld b
 No request failed in a finished run. The others met a limit of 100 s on the whole run, loading included, which was too near their usual length. They show nothing.
 
 These loads use only `GET` and `SET` on the cluster port. Each bug's file has what its own fix costs.
+
+## At 7efdb31b
+
+This build has the next round of fixes, sliced cycles, the verdict on free space, the door for admission and the log's cursor. It ran in turn with 513b6629, three times each, on an otherwise idle 32-core EPYC virtual machine.
+Servers had 16 cores, and the pool was on the disk (ext4), at 1.5 times the data. An outside judge checked every answer. **None was wrong, and no request failed.**
+
+| The evening, multiplexed, at a peak of 900,000 | 513b6629 | 7efdb31b |
+|---|---|---|
+| CPU seconds that the host withheld | **81.9**, 0.9, 3.5 | **14.7**, 1.3, 2.5 |
+| Late windows, of ten | 10, 2, 3 | 6, 2, 2 |
+| `GET` p99, ms | 47.1, 5.4, 5.8 | 9.2, 4.9, 5.6 |
+| `GET` p99.9, ms | 104, 54, 30 | 30, 30, 31 |
+| `SET` p99, ms | 48.1, 6.3, 6.5 | 10.0, 5.8, 6.7 |
+| Longest wait, ms | 525, 546, 540 | 298, 516, 293 |
+| The flood before it, thousand `SET`s a second | 255, 352, 300 | 338, 340, 333 |
+
+| Twelve steady nodes, in steps of 4 s | 513b6629 | 7efdb31b |
+|---|---|---|
+| CPU seconds that the host withheld | **15.2**, 2.7, 1.1 | 1.5, 0.8, 0.7 |
+| The flood before them, thousand `SET`s a second | 291, 329, 354 | 309, 306, 367 |
+| Only `SET`s, thousands a second | 310, 355, 373 | 352, 400, 399 |
+| Multiplexed with 6,000 in flight, thousands a second | 1,319, 1,695, 1,949 | 1,561, 1,920, 1,740 |
+| Pooled with 2,000 in flight, thousands a second | 469, 517, 526 | 477, 551, 512 |
+| `GET` p50 in that pooled step, ms | 1.8, 2.0, 1.8 | 1.1, 1.2, 1.8 |
+| `GET` p99 in that pooled step, ms | 31, 24, 24 | **43, 35, 28** |
+| `GET` p99 at a million a second, ms | 8.4, 4.6, 5.1 | 5.8, 5.4, 3.6 |
+
+- **Neither build holds 900,000.** The first pair is spoilt by what the host withheld, and the other two are alike.
+- No loss of rate shows. The step of only `SET`s was 7 to 14% faster in each pair, but the ranges overlap, and the floods do not agree. So no gain is claimed.
+- **The p99 of saturated pooled traffic was higher in all three pairs,** at the same rate and with a median no higher. That was not traced. Pooled traffic below saturation was not measured.
+- The multiplexed rates are well below the 2.4 to 2.7 million that 513b6629 has reached on the disk. With a median wait of 3 ms, 6,000 in flight probably do not saturate it. So this step could hide a higher cost for each request.
+
+The judge is not in this repository.
+
+```sh
+cargo build --release -p tenure
+run() { judge evening-12.toml --backend tenure --bin target/release/tenure --dir . --json report.json --set "seed=$RANDOM" "$@"; }
+flood='event=[] shape=[[0,1]] warmup_s=0 duration_s=10 closed=2000 stream.0.mix=[0,1,0]'
+run --step "$flood" --step rate=900000
+run --set 'event=[] shape=[[0,1]] warmup_s=1 duration_s=4 cluster.compute=12 stream.0.drift_s=1000' \
+    --step "$flood duration_s=6" --step 'closed=2000 stream.0.mix=[0,1,0]' --step 'closed=6000 warmup_s=2' \
+    --step 'closed=2000 pool.0.depth=1 pool.0.connections=224' --step rate=1000000
+```

@@ -30,6 +30,17 @@ This build was a53fe75e with the front of d2584656. It also had early drafts of 
 
 The scripts of B560 and B561 passed too. Whether the door ever narrowed in these runs was not recorded.
 
+## Again, at 0ff74cea
+
+These four ran at once, on the same four cores.
+
+| Load | Answers | Faults | Wrong |
+|---|---|---|---|
+| `storm cross=1`, 100 s, seed 968799792 | 285,696, with 679 writes abandoned. The longest wait was 3.4 s. | 456 events | 0 |
+| The same with TLS and every fault, seed 903157401 | 363,634, 547 and 2.2 s | 253 events | 0 |
+| `messages` | 6,131 pushes, 20,611 messages published, 60,667 heard | 23 | 0 |
+| `gateways` | 157,412, and the audit's 89,655 | 21 | 0 |
+
 ## Trying to break the rule for given-up writes
 
 - **A late write,** [B560](bugs/B560-hasty-write-lands-late.md): 5 keys of 5 went back, with a time-out of 50 ms. Fixed, but for a front's own short stall. The loads missed it because none gives up in under 100 ms behind a slow command.
@@ -38,3 +49,41 @@ The scripts of B560 and B561 passed too. Whether the door ever narrowed in these
   At 14 MB a second, one run's longest wait was 0.26 s, and 0.06 s on 513b6629. After a pause of 0.2 s it was 1.2 s on both. Not changed.
 
 **Not exercised:** wrong clocks, relays but for three changes in one storm, full pools, one copy, power cuts, memory nodes that join or leave, Unix sockets, and real networks.
+
+## At 7efdb31b
+
+By a second model, which wrote none of the code. The build was CI's own, optimised and with assertions. Each load had two to four cores of one busy machine, and two copies on disk.
+
+| Load | Answers | Faults | Wrong |
+|---|---|---|---|
+| `storm cross=1`, 180 s, seed 559314404 | 569,928, in 6,950 groups. 6,167 had no outcome, and 1,773 were abandoned. The longest wait was 4.6 s. | 851 events | 0 |
+| The same with TLS and every fault, seed 627921916 | 512,299, in 5,507 groups. 3,870 and 1,840. The longest wait was 3.6 s. | 466 events | 0 |
+| `rolling`, from 513b6629, back, and up again | 654,423, and the audit's 580,824 | 9, and 18 planned restarts | 0 |
+| Two readers of one partition's `TENURE.CHANGES`, 70 s | 403,136 writes and 50,392 reads, with over 250 checkpoints | 11: joins, the owner's kills, leaves and freezes, and kills of a memory node, once with the owner | 0 |
+| Patient pipelines of `INCR` at a door that narrowed in pulses, 40 s | 534,301, all in order. The door dropped 10,707 other connections. | None | 0 |
+| **Hasty clients beside them** | See below | None | **Late writes** |
+
+The prompt reader got every write, with no gap. The other paused for up to 3 s, and was told of 4 gaps, which covered all 43,808 writes that it lacked.
+For both, no key went back, no `MSET` was torn, each known second lay between a write's sending and its answer, and the copy equalled the store at the end.
+
+### Open: under overload, a forwarded write can land late
+
+Two processes flood a node's any-key port with pipelines of 2,000 `GET`s, and close each after 250 ms. Another client sends it 300 to 700 `GET`s and then `SET k old`, where a second node owns `k`.
+It closes after 210 ms, and has `SET k new` acknowledged by the owner. Within 30 ms, `k` is `old` again.
+
+| Build | Writes given up | Landed late |
+|---|---|---|
+| 7efdb31b, two runs | 1,880 | 16 |
+| 513b6629, four runs | 2,428 | 7 |
+
+**The likely cause,** from reading only: the `SET` waits unparsed, and is taken and forwarded just before the close. Its permit (`forward/sending.rs`) counts its age from that moment, so for 40 ms the owner takes it for too young to have timed out, and does not doubt it (S22).
+S20 goes by the age of the pipeline, and the permit should too. No fix was tried. With a time-out of 500 ms, only 3 writes were given up, which shows nothing. Gateways were not tried.
+
+With 4 MB of `GET`s behind the `SET` as well, 15 and 16 writes were late in 18 s, on the new build and the old. That may be the same bug, or the assumption on very long pipelines.
+
+### From reading 1372c49e to 7efdb31b
+
+No other way to a loss or a wrong answer was found, in the state machine, sliced and abandoned cycles, the verdict on space, the door or the cursor. Two small things were read, and not run:
+
+- A connection that waits at the door while its replies fill its socket asks to be read ahead. But it still "takes requests", so nothing is read, and it is visited again and again until its turn.
+- If the door opens and such a visit comes first, its write gets the brief search for a hang-up, and not the thorough one.
