@@ -28,4 +28,4 @@ pub use error::Error;
 pub use pages::{Excerpt, Pages};
 pub use process::{Config, run, start};
 pub use serving::{IsDispensable, Options, Standing, serve};
-pub use storage::image_area_bytes;
+pub use storage::{View, image_area_bytes};

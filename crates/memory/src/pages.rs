@@ -9,6 +9,7 @@ use memmap2::{Advice, MmapMut, MmapRaw};
 use crate::Error;
 
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Starts as zeros, and takes up memory only where it has been written or populated.
 pub struct Pages(Arc<MmapRaw>);
@@ -39,6 +40,10 @@ impl Pages {
         Excerpt { map: self.0.clone(), range }
     }
 
+    pub(crate) fn peephole(&self) -> Peephole {
+        Peephole(self.0.clone())
+    }
+
     /// Has other threads take the page faults, front to back. In a virtual machine each can last milliseconds.
     pub(crate) fn populate_in_background(&self, threads: usize) {
         for first in 0..threads {
@@ -50,6 +55,32 @@ impl Pages {
                         .ok()
                 })
             });
+        }
+    }
+}
+
+/// Lets another thread copy from [`Pages`] that may be changing. It never makes a reference to their bytes.
+pub struct Peephole(Arc<MmapRaw>);
+
+impl Peephole {
+    /// The copy may be torn. The caller must find that out by other means, before it uses any of it.
+    #[inline]
+    pub fn copy(&self, start: usize, output: &mut [u8]) {
+        assert!(start + output.len() <= self.0.len());
+        // SAFETY: the range lies within the mapping, which `self` keeps alive, and any bits are valid bytes. Like every
+        // sequence lock, this races with the writer, as Rust has no atomic copy of bytes yet.
+        unsafe { self.0.as_ptr().add(start).copy_to_nonoverlapping(output.as_mut_ptr(), output.len()) }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, range: Range<usize>) {
+        for _line in (range.start - range.start % CACHE_LINE_BYTES..range.end).step_by(CACHE_LINE_BYTES) {
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: every x86-64 processor has SSE, and a prefetch changes nothing that a program can see.
+            unsafe {
+                let line = self.0.as_ptr().wrapping_add(_line);
+                std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(line.cast());
+            }
         }
     }
 }
@@ -74,7 +105,7 @@ impl Deref for Pages {
 
     fn deref(&self) -> &[u8] {
         // SAFETY: the mapping is private, initialised and kept alive by `self`. Its only other holders are
-        // excerpts and the populating threads, which do not change its bytes.
+        // excerpts, peepholes and the populating threads, which do not change its bytes.
         unsafe { slice::from_raw_parts(self.0.as_ptr(), self.0.len()) }
     }
 }

@@ -25,6 +25,7 @@ mod share;
 mod superblock;
 #[cfg(test)]
 mod tests;
+mod view;
 mod write_back;
 
 use std::cell::{Cell, RefCell, RefMut};
@@ -51,6 +52,7 @@ pub use self::recovery::recover;
 use self::share::Allowance;
 pub use self::share::Share;
 use self::superblock::{Boundary, Superblock};
+pub use self::view::View;
 use crate::pages::is_zero;
 use crate::{BLOCK_BYTES, Disk, Error, Extent};
 

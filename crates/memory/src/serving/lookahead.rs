@@ -9,7 +9,7 @@ use std::ops::Range;
 use tenure_verbs::wire::{Request, Verb};
 
 use super::requests::header;
-use crate::storage::Storage;
+use crate::storage::View;
 
 // In verbs.
 const BURST: usize = 8;
@@ -17,17 +17,18 @@ const DISTANCE: usize = 2;
 /// Past this, the processor's own prefetcher has taken over.
 const MOST_PREFETCHED_BYTES: usize = 2048;
 
-pub struct Lookahead<'a> {
-    storage: &'a Storage,
+pub struct Lookahead<'a, Find> {
+    /// A request's array, and its range if that lies within it.
+    find: Find,
     /// The messages whose ranges have not been translated, and not been fetched.
     untranslated: &'a [u8],
     unfetched: &'a [u8],
     steps: usize,
 }
 
-impl<'a> Lookahead<'a> {
-    pub fn start(storage: &'a Storage, input: &'a [u8]) -> Lookahead<'a> {
-        let mut lookahead = Lookahead { storage, untranslated: input, unfetched: input, steps: 0 };
+impl<'a, Find: Fn(&Request) -> Option<(&'a View, Range<usize>)>> Lookahead<'a, Find> {
+    pub fn start(input: &'a [u8], find: Find) -> Self {
+        let mut lookahead = Lookahead { find, untranslated: input, unfetched: input, steps: 0 };
         lookahead.translate();
         (0..DISTANCE).for_each(|_| lookahead.fetch());
         lookahead
@@ -44,27 +45,27 @@ impl<'a> Lookahead<'a> {
     }
 
     fn translate(&mut self) {
-        let image = self.storage.image();
-        for (_, range) in std::iter::from_fn(|| take(self.storage, &mut self.untranslated)).take(BURST) {
-            image.prefetch(range.start..range.end.min(range.start + 1));
-            image.prefetch(range.start.max(range.end.saturating_sub(1))..range.end);
+        let requests = std::iter::from_fn(|| take(&mut self.untranslated)).take(BURST);
+        for (view, range) in requests.filter_map(|request| (self.find)(&request)) {
+            view.prefetch(range.start..range.end.min(range.start + 1));
+            view.prefetch(range.start.max(range.end.saturating_sub(1))..range.end);
         }
     }
 
     #[inline]
     fn fetch(&mut self) {
-        if let Some((request, range)) = take(self.storage, &mut self.unfetched)
+        if let Some(request) = take(&mut self.unfetched)
             && request.verb == Verb::Read as u16
+            && let Some((view, range)) = (self.find)(&request)
         {
-            self.storage.image().prefetch(range.start..range.end.min(range.start + MOST_PREFETCHED_BYTES));
+            view.prefetch(range.start..range.end.min(range.start + MOST_PREFETCHED_BYTES));
         }
     }
 }
 
-/// The next message, with its range, which is empty if it lies outside the array.
 #[inline]
-fn take(storage: &Storage, messages: &mut &[u8]) -> Option<(Request, Range<usize>)> {
+fn take(messages: &mut &[u8]) -> Option<Request> {
     let request = header(messages)?;
     *messages = messages.get(request.message_bytes()..).unwrap_or_default();
-    Some((request, storage.range(request.address.get(), request.length.get()).unwrap_or_default()))
+    Some(request)
 }

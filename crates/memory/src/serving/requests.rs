@@ -10,6 +10,7 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::{Buf, BytesMut};
 use futures_util::future::try_join;
@@ -24,7 +25,7 @@ use super::lookahead::Lookahead;
 use super::metrics::Traffic;
 use super::replies::Replies;
 use crate::pages::without_trailing_zeros;
-use crate::storage::{Mutation, Placement, Share, Storage};
+use crate::storage::{Mutation, Placement, Share, Storage, View};
 
 // With this much set aside, the connection is not read.
 const MOST_PARKED_READS: usize = 4096;
@@ -40,6 +41,7 @@ const QUANTUM_BYTES: usize = 256 << 10;
 
 struct Requests<'a> {
     storage: &'a Storage,
+    view: Arc<View>,
     traffic: &'a Traffic,
     replies: &'a Rc<Replies>,
     share: Share,
@@ -74,6 +76,7 @@ enum Pause {
 pub async fn receive(node: &Node, stream: &Stream, replies: &Rc<Replies>) -> io::Result<Infallible> {
     let requests = Requests {
         storage: &node.storage,
+        view: node.storage.image().view().clone(),
         traffic: &node.traffic,
         replies,
         share: Share::default(),
@@ -141,7 +144,8 @@ impl Requests<'_> {
 
     /// Serves the whole messages at the front of `input`, adding their work to `covered`.
     fn serve(&self, input: &mut BytesMut, covered: &mut usize) -> io::Result<Pause> {
-        let (mut served, mut lookahead) = (0, Lookahead::start(self.storage, input));
+        let find = |request: &Request| Some((&*self.view, self.range(request)?));
+        let (mut served, mut lookahead) = (0, Lookahead::start(input, find));
         if header(input).is_some_and(|first| first.is_unhurried != 0) {
             tenure_host::take_it_easy();
         }

@@ -100,15 +100,18 @@ impl Storage {
     fn apply_slice(&self, applied_bytes: &mut usize, slice_bytes: usize) -> bool {
         let (batch, mut image, mut work_bytes) = (self.applying.borrow(), self.image.borrow_mut(), 0);
         let (mut index, body) = (self.index.borrow_mut(), self.applied.get().position + HEADER_BYTES as u64);
+        let view = image.view().clone();
         batch.mutations_from(*applied_bytes).all(|mutation| {
             if work_bytes >= slice_bytes {
                 return false;
             }
             let position = body + *applied_bytes as u64;
-            work_bytes += image.apply(&mutation.unplaced(), position);
-            if mutation.is_placed {
-                self.apply_placement(&mut image, mutation.placed());
-            }
+            view.change(&mutation.range, self.synced_count() + 1, || {
+                work_bytes += image.apply(&mutation.unplaced(), position);
+                if mutation.is_placed {
+                    self.apply_placement(&mut image, mutation.placed());
+                }
+            });
             index.note(position, &mutation);
             *applied_bytes += mutation.encoded_bytes();
             self.synced_count.update(|count| count + 1);

@@ -5,15 +5,16 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use super::backlog::Backlog;
 use super::loans::{Loan, Loans};
 use super::placements::{Placement, Placements, State};
+use super::view::View;
 use super::{BLOCKS_PER_CHUNK, BlockSet, CHUNK_BYTES, Mutation, bit, blocks, chunk_range};
 use crate::pages::{HUGE_PAGE_BYTES, is_zero};
 use crate::{BLOCK_BYTES, Error, Excerpt, Pages};
 
-const CACHE_LINE_BYTES: usize = 64;
 /// What changing a block's bits costs, as bytes copied.
 pub(super) const BLANKING_WORK_BYTES: usize = 64;
 
@@ -22,8 +23,8 @@ pub struct Image {
     pages: Pages,
     /// For each huge page, whether the kernel has been made to provide it.
     touched: Vec<bool>,
-    /// Blocks that stand for zeros, whatever their memory holds.
-    blank: Vec<BlockSet>,
+    /// Knows which blocks are blank.
+    view: Arc<View>,
     pub(super) backlog: Backlog,
     loans: Loans,
     placements: Placements,
@@ -33,10 +34,11 @@ pub struct Image {
 
 impl Image {
     pub(super) fn zeroed(chunk_count: usize) -> Result<Image, Error> {
+        let pages = Pages::zeroed(chunk_count * CHUNK_BYTES)?;
         Ok(Image {
-            pages: Pages::zeroed(chunk_count * CHUNK_BYTES)?,
+            view: Arc::new(View::new(pages.peephole(), chunk_count)),
+            pages,
             touched: vec![false; chunk_count * CHUNK_BYTES / HUGE_PAGE_BYTES + 1],
-            blank: vec![BlockSet::MAX; chunk_count],
             backlog: Backlog::new(chunk_count),
             loans: Loans::default(),
             placements: Placements::default(),
@@ -112,7 +114,7 @@ impl Image {
     pub(super) fn reveal(&mut self, blocks: &Range<usize>) {
         self.placements.release(blocks);
         for (block, _) in parts(blocks) {
-            self.blank[block / BLOCKS_PER_CHUNK] &= !bit(block);
+            self.set_blank(block, false);
             self.touched[block * BLOCK_BYTES / HUGE_PAGE_BYTES] = true;
             self.backlog.forget(block);
         }
@@ -135,21 +137,18 @@ impl Image {
 
     #[inline]
     fn is_blank(&self, block: usize) -> bool {
-        self.blank[block / BLOCKS_PER_CHUNK] & bit(block) != 0
+        self.view.blank(block / BLOCKS_PER_CHUNK) & bit(block) != 0
     }
 
-    /// Starts to bring the range into the processor's cache.
     #[inline]
-    pub fn prefetch(&self, range: Range<usize>) {
-        for _line in
-            self.pages[range.start - range.start % CACHE_LINE_BYTES..range.end].chunks(CACHE_LINE_BYTES)
-        {
-            #[cfg(target_arch = "x86_64")]
-            // SAFETY: every x86-64 processor has SSE, and a prefetch changes nothing that a program can see.
-            unsafe {
-                std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_line.as_ptr().cast());
-            }
-        }
+    fn set_blank(&self, block: usize, is_blank: bool) {
+        let (chunk, others) = (block / BLOCKS_PER_CHUNK, !bit(block));
+        self.view.set_blank(chunk, self.view.blank(chunk) & others | if is_blank { bit(block) } else { 0 });
+    }
+
+    #[inline]
+    pub fn view(&self) -> &Arc<View> {
+        &self.view
     }
 
     /// Returns the work done, as bytes copied. Zeros that replace zeros cost neither memory nor write-back.
@@ -164,7 +163,7 @@ impl Image {
             if self.is_blank(block) {
                 self.pages.part_mut(block * BLOCK_BYTES..part.start).fill(0);
                 self.pages.part_mut(part.end..(block + 1) * BLOCK_BYTES).fill(0);
-                self.blank[block / BLOCKS_PER_CHUNK] &= !bit(block);
+                self.set_blank(block, false);
                 // The first write to a huge page makes the kernel clear all of it.
                 let was_touched = std::mem::replace(&mut self.touched[part.start / HUGE_PAGE_BYTES], true);
                 work_bytes += if was_touched { BLOCK_BYTES - part.len() } else { HUGE_PAGE_BYTES };
@@ -177,7 +176,7 @@ impl Image {
             if self.is_blank(block) && !self.backlog.is_dirty(block) {
                 continue;
             } else if part.len() == BLOCK_BYTES {
-                self.blank[block / BLOCKS_PER_CHUNK] |= bit(block);
+                self.set_blank(block, true);
             } else if !self.is_blank(block) {
                 self.pages.part_mut(part).fill(0);
             }
@@ -190,14 +189,14 @@ impl Image {
     /// then be replaced.
     pub(super) fn install(&mut self, chunk: usize, file: &[u8], stored: BlockSet, wanted: BlockSet) {
         self.touched[chunk * CHUNK_BYTES / HUGE_PAGE_BYTES] |= wanted != 0;
-        self.blank[chunk] = !stored;
+        self.view.set_blank(chunk, !stored);
         let pages = self.pages.part_mut(chunk_range(chunk));
         blocks(wanted).for_each(|(_, place)| pages[place.clone()].copy_from_slice(&file[place]));
     }
 
     /// Marks a chunk clean. Returns its blocks that were dirty: each one's index in it, and its bytes unless it is blank.
     pub(super) fn clean(&mut self, chunk: usize) -> impl Iterator<Item = (usize, Option<&[u8]>)> {
-        let (pages, blank) = (&self.pages[chunk_range(chunk)], self.blank[chunk]);
+        let (pages, blank) = (&self.pages[chunk_range(chunk)], self.view.blank(chunk));
         blocks(self.backlog.clean(chunk))
             .map(move |(index, place)| (index, (blank & bit(index) == 0).then(|| &pages[place])))
     }
@@ -205,7 +204,7 @@ impl Image {
 
 /// Each block that the range touches, with the part of the range that lies in it.
 #[inline]
-fn parts(range: &Range<usize>) -> impl Iterator<Item = (usize, Range<usize>)> + use<> {
+pub(super) fn parts(range: &Range<usize>) -> impl Iterator<Item = (usize, Range<usize>)> + use<> {
     let Range { start, end } = *range;
     let blocks = if start < end { start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES) } else { 0..0 };
     blocks.map(move |block| (block, start.max(block * BLOCK_BYTES)..end.min((block + 1) * BLOCK_BYTES)))
