@@ -1,7 +1,5 @@
 # B570: a leaver keeps its keys while another node reaches only one memory node
 
-**Open.** `experiments/receiver-with-a-leftover.patch` has the fix and its test.
-
 **Found by** the simulator, when new drills changed which recipe each seed of the quick set gets.
 
 **How it showed.** At 32b63576, by `tenure-sim replay 302 --recipe stuck-planner --copies 1`, and by seed 277. A build of 884edf8d failed none of 693 seeds. Later commits draw other timings, so those two seeds pass there.

@@ -24,7 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// the next attempt reads everything again, so it outlasts a giver that is busy or has a checkpoint to end. It runs out
 /// only where the two reach different seats.
 const OFFER_LIFE: Duration = Duration::from_secs(15);
-/// A receiver whose attempts have failed for this long leaves its moves to others.
+/// A receiver whose attempts have failed for this long, or that has been unable to begin one, leaves its moves to others.
 const FUTILE: Duration = Duration::from_secs(1);
 /// The pause before the same move is tried again, and the most that failures stretch it to.
 const RETRY: Duration = Duration::from_millis(50);
@@ -63,20 +63,28 @@ struct Attempt {
     ended: Option<Instant>,
 }
 
+impl Attempt {
+    fn is_running_reception(&self) -> bool {
+        self.duty == Duty::Receive && self.ended.is_none()
+    }
+}
+
 pub struct Mover<H> {
     shared: Rc<Shared>,
     holder: Rc<H>,
     /// In order of partition.
     duties: RefCell<Vec<(PartitionId, Duty)>>,
     attempts: RefCell<BTreeMap<PartitionId, Attempt>>,
+    /// M2: the partitions that were still here when this worker was told to receive them, and when that was.
+    leftovers: RefCell<BTreeMap<PartitionId, Instant>>,
     intake: Cell<Intake>,
     is_content: Cell<bool>,
 }
 
 impl<H: Holder> Mover<H> {
     pub fn new(shared: Rc<Shared>, holder: Rc<H>) -> Rc<Mover<H>> {
-        let (duties, attempts, intake, is_content) = Default::default();
-        Rc::new(Mover { shared, holder, duties, attempts, intake, is_content })
+        let (duties, attempts, leftovers, intake, is_content) = Default::default();
+        Rc::new(Mover { shared, holder, duties, attempts, leftovers, intake, is_content })
     }
 
     /// Whether nothing has changed hands lately.
@@ -99,8 +107,25 @@ impl<H: Holder> Mover<H> {
         }
         let duties =
             view.plan.placements().filter_map(|(at, placement)| Some((at, Duty::of(placement, me?)?)));
-        self.duties.replace(duties.collect());
+        let duties = Vec::from_iter(duties);
+        let is_new = |&&(at, duty): &&_| duty == Duty::Receive && self.duty(at) != Some(duty);
+        // A reception that outlasts a withdrawal goes on under the new order, and may take as long as it needs.
+        let ordered = duties.iter().filter(is_new).filter(|&&(at, _)| !self.is_receiving(at));
+        self.leftovers.borrow_mut().extend(ordered.map(|&(at, _)| (at, now())));
+        self.duties.replace(duties);
         self.attend();
+    }
+
+    /// No attempt to receive a partition begins until it has left, so none fails. An owner that was replaced while it was
+    /// cut off from the seats cannot even tell it from one that has just arrived, until the move is withdrawn.
+    fn review_leftovers(&self) {
+        let mut leftovers = self.leftovers.borrow_mut();
+        leftovers.retain(|&at, _| self.duty(at) == Some(Duty::Receive) && self.local(at) != Local::Absent);
+        if let Some((&partition, _)) = leftovers.iter().find(|(_, since)| since.elapsed() >= FUTILE)
+            && self.intake.get().room(now()) > 0
+        {
+            self.give_up(partition);
+        }
     }
 
     /// Starts the moves that are due, and tells the watch where the store and the plan disagree.
@@ -111,6 +136,7 @@ impl<H: Holder> Mover<H> {
         self.attempts.borrow_mut().retain(|_, attempt| is_recent(attempt));
         let disagree = |partition| shared.with_watch(|watch| watch.handle_discrepancy(partition, now()));
         let is_leaving = shared.heartbeat.state() == State::Leaving;
+        self.review_leftovers();
         let room = self.intake.get().room(now());
         shared.heartbeat.report.borrow_mut().room = room;
         if shared.releasing.get() {
@@ -147,7 +173,11 @@ impl<H: Holder> Mover<H> {
     }
 
     fn receiving(&self) -> usize {
-        self.attempts.borrow().values().filter(|it| it.duty == Duty::Receive && it.ended.is_none()).count()
+        self.attempts.borrow().values().filter(|it| it.is_running_reception()).count()
+    }
+
+    fn is_receiving(&self, partition: PartitionId) -> bool {
+        self.attempts.borrow().get(&partition).is_some_and(Attempt::is_running_reception)
     }
 
     /// Once the giver is overdue, this worker may be the only heir that there is.
@@ -155,11 +185,14 @@ impl<H: Holder> Mover<H> {
         !self.shared.with_watch(|watch| watch.is_overdue(partition, now()))
     }
 
+    fn duty(&self, partition: PartitionId) -> Option<Duty> {
+        let duties = self.duties.borrow();
+        duties.binary_search_by_key(&partition, |duty| duty.0).ok().map(|index| duties[index].1)
+    }
+
     /// The plan may name this worker as the owner before it has seen so itself.
     fn is_planned_here(&self, partition: PartitionId) -> bool {
-        let duties = self.duties.borrow();
-        let duty = duties.binary_search_by_key(&partition, |duty| duty.0).map(|index| duties[index].1);
-        matches!(duty, Ok(Duty::Receive | Duty::Hold))
+        matches!(self.duty(partition), Some(Duty::Receive | Duty::Hold))
     }
 
     /// A takeover reads what the trial does, and over links as bad as the owner's it would stop the keys for seconds.
@@ -228,10 +261,14 @@ impl<H: Holder> Mover<H> {
             && self.is_planned_here(partition)
             && self.can_receive(partition)
         {
-            hooks::probe("control: a receiver gave up");
-            tracing::warn!(partition, "cannot receive a partition, and takes none for a while");
-            self.intake.update(|intake| intake.after_failure(now()));
+            self.give_up(partition);
         }
+    }
+
+    fn give_up(&self, partition: PartitionId) {
+        hooks::probe("control: a receiver gave up");
+        tracing::warn!(partition, "cannot receive a partition, and takes none for a while");
+        self.intake.update(|intake| intake.after_failure(now()));
     }
 
     async fn perform(&self, partition: PartitionId, duty: Duty) -> Result<(), String> {

@@ -33,6 +33,23 @@ fn a_leaver_keeps_each_partition_until_a_slow_receiver_has_it() {
 }
 
 #[test]
+fn a_leavers_partitions_go_round_a_receiver_that_cannot_begin_to_take_them() {
+    with_fleet(1, 2, 3, async |fleet| {
+        let before = fleet.until_balanced().await;
+        let given = before[&0].held.clone();
+        fleet.tell(1, move |_, shelf| shelf.leftovers.borrow_mut().extend(given));
+        let began = now();
+        fleet.dismiss(0..1).await;
+        assert!(began.elapsed() < Duration::from_secs(10), "it took {:?} to leave", began.elapsed());
+        let has_all = |all: &Statuses| before[&0].held.iter().all(|id| all[&2].held.contains(id));
+        let moves = fleet.until("the third to have them", has_all).await[&2].stats.moves_in;
+        assert!(moves - before[&2].stats.moves_in >= before[&0].held.len() as u64, "some were taken over");
+        fleet.tell(1, |_, shelf| shelf.leftovers.borrow_mut().clear());
+        fleet.until_balanced().await;
+    });
+}
+
+#[test]
 fn a_dead_workers_partitions_are_shared_and_its_cell_is_reused() {
     with_fleet(2, 3, 4, async |fleet| {
         fleet.crash([(fleet.planner().await + 1) % 4]);

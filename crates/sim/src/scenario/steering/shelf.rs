@@ -10,6 +10,8 @@ use tenure_host::{Instant, now, sleep_until};
 use tenure_partition::{Error, Partition, Site};
 use tenure_pool::Pool;
 
+use super::fleet::PARTITIONS;
+
 /// Requests and pool work a second, by partition.
 pub type Loads = Rc<RefCell<BTreeMap<u16, [u32; 2]>>>;
 
@@ -26,6 +28,8 @@ pub struct Shelf {
     pub out_of_reach: Rc<RefCell<BTreeSet<NodeId>>>,
     /// It offers to take nothing before then.
     pub receives_from: Rc<Cell<Instant>>,
+    /// It takes these for its own whatever it is told, like an owner that has not learnt of its heir.
+    pub leftovers: Rc<RefCell<BTreeSet<u16>>>,
 }
 
 impl Shelf {
@@ -37,6 +41,7 @@ impl Shelf {
             slot_requests: Rc::default(),
             out_of_reach: Rc::default(),
             receives_from: Rc::default(),
+            leftovers: Rc::default(),
         }
     }
 
@@ -56,11 +61,11 @@ impl Holder for Shelf {
     type Error = Error;
 
     fn holds(&self, id: u16) -> bool {
-        self.get(id).is_ok()
+        self.get(id).is_ok() || self.leftovers.borrow().contains(&id)
     }
 
     fn held(&self) -> Vec<u16> {
-        self.held.borrow().keys().copied().filter(|&id| self.holds(id)).collect()
+        (0..PARTITIONS).filter(|&id| self.holds(id)).collect()
     }
 
     fn stuck(&self) -> Vec<u16> {
