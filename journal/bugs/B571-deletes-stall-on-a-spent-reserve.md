@@ -1,7 +1,5 @@
 # B571: with a member dead, cycles spend the room for deletes
 
-**Open.** `experiments/spare-the-reserve.patch` has both fixes.
-
 **Found by** the drill `many-small-deletes`. It failed 1 seed of 852 on the first build with [one verdict on free space](../one-verdict-on-space.md), and none of 1,064 before it, so the verdict was suspected.
 
 **How it showed.** Some deletes get "timed out waiting for the cleaner to make room" for 5 s or more. Nothing is lost. There are two causes. Neither involves S179 to S181, and 513b6629 has the code of both.

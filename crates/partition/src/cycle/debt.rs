@@ -19,8 +19,12 @@ impl Partition {
             return;
         }
         let stored: usize = writes.iter().flat_map(|write| &write.value).map(|value| value.bytes.len()).sum();
-        // An earlier owner's debt is not known, and shows only in this way.
-        let lacked = if found_no_room { self.segments().geometry.segment_bytes } else { 0 };
+        // An earlier owner's debt is not known, and shows only in this way. A batch also times out in the queue for a list
+        // that has plenty, and then cleaning thin garbage would only keep the reserve from the next.
+        let size = self.segments().geometry.segment_bytes;
+        let keys: usize = writes.iter().map(|write| write.key.len()).sum();
+        let is_spent = self.site.space.is_reserve_spent((keys + stored) / size + 1);
+        let lacked = if found_no_room && is_spent { size } else { 0 };
         self.cleaner.borrow_mut().debt_bytes += GARBAGE_PER_BYTE * stored.max(lacked);
     }
 

@@ -44,13 +44,13 @@ impl Partition {
     ) -> Result<Packed, Error> {
         let size = self.segments().geometry.segment_bytes;
         let old = &snapshot.checkpoint;
-        // An index that straddles two segments would hold both.
+        // An index that straddles two segments would hold both. The estimate errs upwards, so its remainder says nothing.
         let expected = (old.page_bytes() + 3 * old.directory_bytes()) * 17 / 16;
         let open = self
             .cleaner
             .borrow()
             .pages
-            .filter(|&open| open.offset + expected % size < size && self.may_go_on_at(open));
+            .filter(|&open| open.offset + expected < size && self.may_go_on_at(open));
         let mut packed = Packed {
             spool: Spool::new(size, open),
             pages: Vec::with_capacity(draft.entries.len() / 128 + 1),

@@ -76,6 +76,9 @@ impl Partition {
             self.pack(snapshot, &mut draft, &renumbered, binders.len() + new_binders, pacer).await?;
         let shortcuts = self.next_shortcuts(&draft, &survivors, &renumbered, pacer).await?;
 
+        if packed.spool.open().is_some() && packed.spool.new_segments() > 0 {
+            hooks::probe("cycle: an index outgrew its open segment");
+        }
         let kept = draft.table.iter().filter(|holding| is_live(holding)).map(|holding| holding.segment);
         let dead = snapshot.unneeded(kept.chain(packed.spool.open().map(|open| open.segment)).collect());
         let (mut claimed, _advances) =

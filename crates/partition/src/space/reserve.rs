@@ -11,6 +11,7 @@ use rustc_hash::FxHashSet;
 use tenure_host::{hooks, timeout};
 use tenure_pool::{Lane, MemberId, PartitionId, Pool, RESERVE_BYTES, Swapped};
 
+use super::throttle::left_by_relief;
 use super::{Claimed, Space};
 use crate::format::header::{HEADER_BYTES, Header, State};
 use crate::format::place::SegmentCopy;
@@ -43,6 +44,15 @@ impl Space {
 
     pub fn bundle(&self, member: MemberId) -> usize {
         self.quota(member).bundle
+    }
+
+    /// Whether some list, when it was last read, had too few to lend `count` segments to deletes.
+    pub fn is_reserve_spent(&self, count: usize) -> bool {
+        let is_spent = |member| {
+            let least = count + left_by_relief(self.quota(member));
+            self.is_usable(member) && self.knowledge(member).listed.get().is_some_and(|listed| listed < least)
+        };
+        self.segments.pool.members().into_iter().any(is_spent)
     }
 
     /// Of many changes that race for a list only one wins, so a worker makes its own one at a time.
@@ -215,6 +225,7 @@ impl Space {
         let list = ReserveList::read(pool, &bytes, member);
         self.knowledge(member).demand.set(list.greatest_demand());
         self.knowledge(member).met_demand.set(list.met_demand());
+        self.knowledge(member).listed.set(Some(list.indices.len()));
         // An earlier owner may have left a demand that is no longer needed.
         for owned in list.demanders().filter_map(|id| self.fenced.borrow().get(&id).and_then(Weak::upgrade)) {
             owned.demand.borrow_mut().note_listed_on(member);

@@ -48,6 +48,8 @@ pub(super) struct Knowledge {
     pub demand: Cell<usize>,
     /// As much of that as the list has been full for.
     pub met_demand: Cell<usize>,
+    /// How many segments the list had then.
+    pub listed: Cell<Option<usize>>,
     /// Headers that the patrol still has to read.
     owed: Cell<u32>,
     owed_for_claims: Cell<u32>,

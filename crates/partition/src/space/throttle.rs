@@ -32,7 +32,7 @@ pub(crate) enum Purpose {
 
 /// A whole bundle, for the cycle that turns deletes into free space. T10: and room for its checkpoint to grow, as each
 /// borrowed segment that stays lengthens the manifest.
-fn left_by_relief(quota: Quota) -> usize {
+pub(super) fn left_by_relief(quota: Quota) -> usize {
     quota.bundle + quota.survivors / 2
 }
 

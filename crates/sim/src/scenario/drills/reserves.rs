@@ -134,12 +134,18 @@ pub async fn many_small_deletes(owner: Actor) -> Outcome {
     let work = async |owned: &[Rc<Partition>]| {
         join_all(owned.iter().map(|partition| owner.fill(partition, 4, &BULKY_VALUE))).await;
         lose_a_node(&owner.cluster);
+        let straddles =
+            || owner.cluster.world.hooks.probes().get("cycle: an index outgrew its open segment").copied();
+        let before = straddles();
         for key in [0, 10, 20, 30] {
             let deletes = owned.iter().map(|partition| owner.delete(partition, key..key + 1));
             join_all(deletes).await.into_iter().collect::<Outcome>()?;
             sleep(Duration::from_secs(1)).await;
         }
-        Ok(())
+        match straddles() == before {
+            true => Ok(()),
+            false => Err(String::from("an index that did not grow kept a further segment").into()),
+        }
     };
     owner.own_all(work).await
 }
