@@ -156,6 +156,7 @@ Read these first, in order.
 
 | File | Decides |
 |---|---|
+| [fresh-pools](fresh-pools.md) | Why a fresh, roomy pool is slow |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Throughput before and after the fixes in bugs/ |
 | [assumptions](assumptions.md) | Which bugs no server can prevent, and the attempt to break each argument |
 | [changed-tests](changed-tests.md) | Which changed tests were looser, and how each was restored |

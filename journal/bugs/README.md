@@ -16,7 +16,6 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B458](B458-counting-scripts-use-up-interpreters.md) | Scripts that use `PUBLISH`'s result are slow, and use up the interpreters | Caused by B421's fix, which stays because that bug was worse |
 | [B508](B508-scan-repeats-after-restarts.md) | After a rolling restart, a cluster client's scan repeats every key | Ending the repeats loses keys for clients with older maps |
 | [B542](B542-tagged-scan-repeats.md) | A scan of every node for one hash tag repeats its keys | Caused by B507's fix. Ending the repeats brings that back |
-| [B570](B570-leaver-keeps-its-keys.md) | A leaver keeps its keys while another node reaches only one memory node | Not reached |
 
 ## Partly fixed
 
@@ -242,6 +241,9 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B540](B540-accepted-loss-forgets-a-receipt.md) | After an accepted loss, a repeated write ran twice |
 | [B541](B541-closing-client-fails-gatherers.md) | A client that closed during a long `MGET` failed those that waited behind it |
 | [B561](B561-waiting-loaders-are-refused.md) | Several bulk loaders were refused after any wait of 150 ms |
+| [B570](B570-leaver-keeps-its-keys.md) | A leaver kept its keys while another node reached only one memory node |
+| [B571](B571-deletes-stall-on-a-spent-reserve.md) | With a memory node dead, cycles spent the room for deletes |
+| [B580](B580-forwarded-write-lands-late.md) | Under overload, a forwarded write landed after its client had written again |
 | [No number](long-reply-is-copied-in-one-turn.md) | A write's long reply is copied in one turn |
 
 ## What the fixes still lack

@@ -104,6 +104,7 @@ const SABOTAGES: &[&str] = &[
     "S47.script",
     "S21.refused",
     "S22",
+    "S22.age",
     "S27",
     "S28",
     "S23",

@@ -122,6 +122,10 @@ impl Lateness {
         self.given_up_at.get().is_some_and(|at| now() >= at)
     }
 
+    pub fn pipeline_began(&self) -> Instant {
+        self.busy_since.get()
+    }
+
     /// For a client that may have, though no hang-up shows it.
     pub fn take_for_given_up(&self) {
         self.given_up_at.set(Some(Instant::default()));

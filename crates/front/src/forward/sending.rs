@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 
-use tenure_host::{Stream, sleep};
+use tenure_host::{Stream, hooks, sleep};
 use tenure_orders::link::{PULSE, Writer};
 use tenure_orders::wire::{self, Notice, Permit};
 use tenure_orders::{Failure, Sending};
@@ -76,7 +76,10 @@ fn prepare_write(front: &Front, channel: &Channel, write: &mut Operation) -> Per
         // So it comes back, and is refused in its order.
         return Permit::default();
     }
-    let (age, seen_at) = (write.timing.began().elapsed(), channel.clock.get());
+    // S22: the client's time-out may run from the start of its pipeline, however late this write was taken.
+    let (taken, client) = (write.timing.began(), write.client().filter(|_| !hooks::sabotaged("S22.age")));
+    let began = client.map_or(taken, |client| client.lateness.pipeline_began().min(taken));
+    let (age, seen_at) = (began.elapsed(), channel.clock.get());
     Permit {
         arrivals: channel.arrivals.get(),
         seen_at,

@@ -83,7 +83,28 @@ pub async fn give_up_and_write_again(cluster: &Rc<Cluster>) -> Result<(), String
     }
     close_behind_a_slow_command(&script).await?;
     time_out_in_a_listeners_queue(&script).await?;
-    hang_up_behind_a_backlog(&script).await
+    hang_up_behind_a_backlog(&script).await?;
+    time_out_as_a_write_is_forwarded(&script).await
+}
+
+/// The pipeline trickles in, so its write is taken just before the time-out, and is held up only briefly.
+async fn time_out_as_a_write_is_forwarded(script: &Script) -> Result<(), String> {
+    const STEP: Duration = Duration::from_millis(5);
+    let (world, front) = (&script.cluster.world, &script.front);
+    script.insist(front, "SET key first").await?;
+    let reads = vec![" key\r\nGET"; TIME_OUT.div_duration_f32(STEP) as usize];
+    let pipeline = [&["GET"], &reads[..], &[" key\r\nSET key old\r\n"]].concat();
+    let stall = async {
+        sleep(TIME_OUT).await;
+        world.network.stall_connections(
+            world,
+            front.machine,
+            script.owner.machine,
+            world.dice.millis(15..=35),
+        );
+    };
+    join(send_and_close(front, Client::ANY_KEY_PORT, &pipeline, STEP), stall).await.0?;
+    script.write_for_good("overtaking", TIME_OUT).await
 }
 
 /// The hang-up comes at once, so only the write's age tells it from a half-close.
