@@ -69,49 +69,33 @@ class Machine:
         (self.directory / f"{node}.pid").write_text(f"{process.pid} {status_of(process.pid)[STARTED]}")
 
     def pid(self, node: str) -> int | None:
-        # The file is empty while it is being written.
-        with suppress(FileNotFoundError, ProcessLookupError, ValueError):
-            pid, started = (self.directory / f"{node}.pid").read_text().split()
-            status = status_of(int(pid))
-            # The number may have passed to another process. A zombie has its ports until its last thread ends.
-            if status[STARTED] == started and (status[STATE], status[THREADS]) != ("Z", "1"):
-                return int(pid)
-        return None
+        return pid_in(self.directory / f"{node}.pid")
 
     def running(self) -> dict[str, int]:
-        return {file.stem: pid for file in self.directory.glob("*.pid") if (pid := self.pid(file.stem)) is not None}
+        return running(self.directory)
 
     def send(self, node: str, number: signal.Signals) -> None:
         if (pid := self.pid(node)) is not None:
             os.kill(pid, number)
 
-    def usage(self) -> dict[str, float]:
-        """Running totals: CPU seconds of the machine and of its nodes, TCP's segments, and IP's bytes both ways."""
-        tick = os.sysconf("SC_CLK_TCK")
-        user, nice, system, _, _, hard, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
-        tcp, ip = counters("snmp", "Tcp:"), counters("netstat", "IpExt:")
-        nodes = 0
-        for pid in self.running().values():
-            with suppress(FileNotFoundError, ProcessLookupError):
-                nodes += sum(map(int, status_of(pid)[CPU_TICKS]))
-        return {
-            "time": round(time.time(), 2),
-            "cpu": (user + nice + system + hard + soft) / tick,
-            "stolen": stolen / tick,
-            "nodes_cpu": nodes / tick,
-            "sent": int(tcp["OutSegs"]),
-            "resent": int(tcp["RetransSegs"]),
-            "megabytes": (int(ip["InOctets"]) + int(ip["OutOctets"])) / 1e6,
-        }
+
+def running(directory: Path) -> dict[str, int]:
+    return {file.stem: pid for file in directory.glob("*.pid") if (pid := pid_in(file)) is not None}
 
 
-def counters(file: str, group: str) -> dict[str, str]:
-    lines = Path("/proc/net", file).read_text().splitlines()
-    return dict(zip(*(line.split() for line in lines if line.startswith(group))))
+def pid_in(file: Path) -> int | None:
+    # The file is empty while it is being written.
+    with suppress(FileNotFoundError, ProcessLookupError, ValueError):
+        pid, started = file.read_text().split()
+        status = status_of(int(pid))
+        # The number may have passed to another process. A zombie has its ports until its last thread ends.
+        if status[STARTED] == started and (status[STATE], status[THREADS]) != ("Z", "1"):
+            return int(pid)
+    return None
 
 
 # Fields of /proc/PID/stat, counted from after the command's name.
-STATE, CPU_TICKS, THREADS, STARTED = 0, slice(11, 13), 17, 19
+STATE, USER, SYSTEM, THREADS, STARTED = 0, 11, 12, 17, 19
 
 
 def status_of(pid: int) -> list[str]:

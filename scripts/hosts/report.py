@@ -7,7 +7,7 @@ import subprocess
 import sys
 from collections.abc import Iterable
 from datetime import datetime
-from itertools import groupby, pairwise
+from itertools import groupby
 from math import inf
 from pathlib import Path
 from statistics import mean, median
@@ -82,22 +82,6 @@ def print_events(run: Any, seconds: list[Any], takeovers: list[tuple[float, str]
     print_table([HEADINGS, *map(row, run["events"], ends), whole])
 
 
-def print_usage(run: Any, usage: dict[str, dict[int, Any]]) -> None:
-    """For each role, the median host and the highest, each in its own busiest five seconds."""
-
-    def peak(totals: dict[int, Any], name: str) -> float:
-        spans = pairwise(list(totals.values())[::5])
-        return max(((last[name] - first[name]) / (last["time"] - first["time"]) for first, last in spans), default=0.0)
-
-    rows = [["role", "cores", "in nodes", "stolen", "segments/s", "resent", "MB/s"]]
-    for role, hosts in run["hosts"].items():
-        if known := [usage[host] for host in hosts if host in usage]:
-            names = ("cpu", "nodes_cpu", "stolen", "sent", "resent", "megabytes")
-            peaks = ([peak(totals, name) for totals in known] for name in names)
-            rows.append([role, *(f"{median(values):.2f}, {max(values):.2f}" for values in peaks)])
-    print_table(rows)
-
-
 def show(out: Path, name: str, tenure: str, clock_skew: str = "50ms") -> bool:
     """Returns whether every answer was right."""
     parts = sorted(out.rglob(f"{name}/part-*.json.gz"))
@@ -109,7 +93,6 @@ def show(out: Path, name: str, tenure: str, clock_skew: str = "50ms") -> bool:
     description = next(out.rglob(f"{name}/run.json"))
     run = json.loads(description.read_text())
     print_events(run, json.loads(timeline.read_text())["seconds"], read_takeovers(out))
-    print_usage(run, {path.parents[1].name: readings(path) for path in out.rglob(f"{name}/usage.jsonl")})
     print()
     health = readings(description.with_name("health.jsonl"))
     for _, alike in groupby(health.items(), lambda reading: [bool(value) for value in reading[1].values()]):

@@ -16,10 +16,12 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
+from functools import partial
 from pathlib import Path
 from signal import SIGKILL
 from subprocess import PIPE
 
+import bare
 import report
 from machines import Machine, read_hosts, sleep_until, wait_until
 from scenarios import SCENARIOS, SEEDS, WARMUP, Event, Scenario, Size
@@ -29,15 +31,15 @@ from valkey_nodes import Valkey
 KEYS_FOR_A_REQUEST_A_SECOND = 200
 # For all generators together. A closed loop's requests gather at the slowest node, which must answer them in seconds.
 SWEEP_WINDOW = 60_000
-# In a large pool, a `tenure status` each second would move as many bytes as the requests do.
-SECONDS_BETWEEN_STATUSES = 15
+# Two, to tell a stall of one core from one of the machine.
+SLEEPERS = 2
 
 
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
     add("hosts", type=Path, help="a file with lines of ROLE HOST; roles: memory, compute, load, operator, valkey")
-    add("step", choices=["start", "load", *SCENARIOS, "stop"], help="stop also deletes the data")
+    add("step", choices=["probe", "start", "load", *SCENARIOS, "stop"], help="stop also deletes the data")
     add("--keys", type=int, default=400_000_000, help="the same for every step, as the next seven are")
     add("--value-size", type=int, default=1000, help="in bytes")
     add("--pool-ratio", type=float, default=3.0, help="the pool's size over the data's, for both copies")
@@ -58,7 +60,8 @@ def parse() -> argparse.Namespace:
     add("--secrets", type=Path, default="/etc/tenure", help="holds the files `secret` and `password`")
     add("--dir", type=Path, default="/var/tmp/tenure-hosts", help="for the nodes' data, on a disk")
     add("--out", type=Path, default="bench-results", help="for results and logs, on every host and here")
-    add("--port", type=int, default=6000, help="the first that nodes listen on")
+    add("--port", type=int, default=6000, help="the first that nodes listen on; two below and 600 above are used")
+    add("--status-every", type=int, default=15, help="seconds; each second would move as many bytes as the requests")
     add("--lead", type=int, default=20, help="seconds for the fleet to reach its size before the traffic")
     add("--reach", default="ssh", help="is given a host and a shell command, and runs the command there")
     add("--host", help="do only this host's part, here")
@@ -103,27 +106,77 @@ class Part:
         if options.valkey:
             self.system = Valkey(machine, options.port, options.valkey_per_host)
         self.nodes: int = options.nodes or self.system.full_fleet()
+        self.rate: int = options.rate or options.keys // KEYS_FOR_A_REQUEST_A_SECOND
 
     def run(self) -> None:
         options = self.options
         match options.step:
             case "start":
+                self.start_instruments()
                 self.system.start(self.nodes)
                 if self.machine.place("load") is not None:
                     wait_until("the cluster is well", lambda: bool(self.system.health()["ok"]), 300)
-            case "load":
-                self.bench("load", self.machine.out, ["--overwrite", str(options.overwrite)])
             case "stop":
                 for node in self.machine.running():
                     self.machine.send(node, SIGKILL)
                 wait_until("the nodes have ended", lambda: not self.machine.running())
                 shutil.rmtree(self.machine.directory)
-            case step if options.at:
-                rate = options.rate or options.keys // KEYS_FOR_A_REQUEST_A_SECOND
-                size = Size(self.nodes, rate, options.member, options.at, self.system.last_zone(self.nodes))
-                self.measure(SCENARIOS[step](size))
-            case _:
+            case _ if not options.at:
                 raise SystemExit("--host needs --at, the same on every host")
+            case "probe":
+                self.start_instruments()
+                self.probe()
+            case "load":
+                self.load()
+            case step:
+                size = Size(self.nodes, self.rate, options.member, options.at, self.system.last_zone(self.nodes))
+                self.measure(SCENARIOS[step](size))
+
+    def bare_address(self, host: str) -> str:
+        return f"{host}:{self.options.port - 2}"
+
+    def start_instruments(self) -> None:
+        machine = self.machine
+
+        def start(name: str, script: str, *arguments: object) -> None:
+            machine.start(name, [sys.executable, Path(__file__).with_name(script), *arguments])
+
+        start("bare", "bare.py", *self.bare_address(machine.name).rsplit(":", 1))
+        reference = self.bare_address(machine.hosts["operator"][0])
+        start("usage", "usage.py", machine.directory, reference, *self.system.metrics_pages())
+        for core in range(SLEEPERS):
+            start(f"sleeper-{core}", "sleeper.py", -core)
+
+    def probe(self) -> None:
+        """All hosts make each measurement at once, as they work in a run."""
+        machine, hosts = self.machine, self.machine.hosts
+        servers = sorted({*hosts["memory"], *hosts["compute"], *hosts["valkey"]})
+        ring = servers if machine.name in servers else hosts["load"]
+        others = [self.bare_address(host) for host in servers if host != machine.name]
+        plan: list[tuple[int, str, Callable[[], dict[str, float]]]] = [(0, "core", bare.core)]
+        if machine.name in servers:
+            plan.append((1, "sync", partial(bare.syncs, machine.directory, 4096, 2)))
+            plan.append((6, "disk", partial(bare.syncs, machine.directory, bare.MEBIBYTE, 3)))
+        if others:
+            plan.append((13, "round_trip", partial(bare.exchanges, others, 200, 3)))
+        if others and machine.place("load") is not None:
+            plan.append((18, "peak", partial(bare.exchanges, others, self.rate / len(hosts["load"]), 8)))
+        if machine.name in ring:
+            neighbour = self.bare_address(ring[ring.index(machine.name) - 1])
+            plan.append((30, "link", partial(bare.link, neighbour, 4)))
+        results = {}
+        for second, name, measure in plan:
+            sleep_until(self.options.at + second)
+            results[name] = {"from": time.time(), **measure(), "until": time.time()}
+        (machine.out / "probe.json").write_text(json.dumps(results))
+
+    def load(self) -> None:
+        options, machine = self.options, self.machine
+        if machine.place("load") is not None:
+            sleep_until(options.at)
+            self.bench("load", machine.out, ["--overwrite", str(options.overwrite)])
+            facts = {"from": options.at, "until": time.time(), "writes": options.keys * (1 + options.overwrite)}
+            (machine.out / f"load-{options.at}.json").write_text(json.dumps(facts))
 
     def bench(self, workload: str, out: Path, flags: list[str]) -> None:
         options, machine = self.options, self.machine
@@ -148,26 +201,26 @@ class Part:
             if not (options.machines_fail and event.action in ("power-off", "destroy", "lose-zone")):
                 self.system.carry_out(event)
 
-        def record(name: str, reading: Callable[[], object], period: int = 1) -> None:
-            with (out / f"{name}.jsonl").open("w", buffering=1) as file:
-                for second in range(0, scenario.seconds + 1, period):
+        def record_health() -> None:
+            with (out / "health.jsonl").open("w", buffering=1) as file:
+                for second in range(0, scenario.seconds + 1, options.status_every):
                     if time.time() < start + second:
                         sleep_until(start + second)
-                        print(json.dumps([second, reading()]), file=file)
+                        print(json.dumps([second, self.system.health()]), file=file)
 
         sleep_until(options.at - options.lead)
         self.system.resize(scenario.nodes)
         # A generator opens its connections as it starts, so it waits for most of the resizing.
         sleep_until(options.at - min(options.lead, 5))
         flags = ["--skip-load", "--read-back-written", "--start-at", str(options.at), *scenario.bench_flags()]
-        with ThreadPoolExecutor(len(scenario.events) + 3) as threads:
+        with ThreadPoolExecutor(len(scenario.events) + 2) as threads:
             work = [threads.submit(carry_out, event) for event in scenario.events]
-            work += [threads.submit(self.bench, "steady", out, flags), threads.submit(record, "usage", machine.usage)]
+            work.append(threads.submit(self.bench, "steady", out, flags))
             if machine.place("operator") == 0:
                 addresses = list(map(self.system.address, range(self.nodes)))
                 facts = {"start": start, "hosts": machine.hosts, "addresses": addresses}
                 (out / "run.json").write_text(json.dumps(asdict(scenario) | facts))
-                work.append(threads.submit(record, "health", self.system.health, SECONDS_BETWEEN_STATUSES))
+                work.append(threads.submit(record_health))
             for task in work:
                 task.result()
 

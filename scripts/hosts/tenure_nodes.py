@@ -13,6 +13,8 @@ from scenarios import FREEZE, OUTAGE, Event
 
 BYTES_A_NAME = 14
 CACHE_SHARE = 0.01
+# A node's metrics are this many ports above its own.
+METRICS = 500
 
 
 @dataclass(frozen=True)
@@ -40,9 +42,16 @@ class Tenure:
         """With no zones each host is one, so the ring is in the order of the list."""
         return f"zone-{self.machine.hosts[role].index(host) % self.zones}" if self.zones else host
 
-    def address(self, node: int) -> str:
+    def address(self, node: int, offset: int = 0) -> str:
         turn, place = divmod(node, len(self.machine.hosts["compute"]))
-        return f"{self.machine.hosts['compute'][place]}:{self.port + self.members + turn}"
+        return f"{self.machine.hosts['compute'][place]}:{self.port + self.members + turn + offset}"
+
+    def metrics_pages(self) -> list[str]:
+        """Of the nodes that this host may run, as NODE=HOST:PORT."""
+        members = range(self.members) if self.machine.place("memory") is not None else ()
+        pages = [f"memory={self.machine.name}:{self.port + METRICS + member}" for member in members]
+        nodes = self.own(list(range(self.full_fleet())))
+        return pages + [f"compute-{node}={self.address(node, METRICS)}" for node in nodes]
 
     def last_zone(self, nodes: int) -> list[int]:
         """Its compute nodes, if the cluster can do without it."""
@@ -57,7 +66,7 @@ class Tenure:
         ports = f"{self.port}-{self.port + self.members - 1}" if self.members > 1 else self.port
         pool = ",".join(f"{host}:{ports}" for host in self.machine.hosts["memory"])
         flags += ("--secret-file", self.machine.secrets / "secret")
-        flags += ("--no-tls",) if subcommand in ("memory", "compute") else ()
+        flags += ("--no-tls", "--log-format", "json") if subcommand in ("memory", "compute") else ()
         flags += ("--pool", pool) if subcommand != "memory" else ()
         flags += ("--password-file", self.machine.secrets / "password") if subcommand == "compute" else ()
         return [self.binary, subcommand, *map(str, flags)]
@@ -73,7 +82,7 @@ class Tenure:
         if self.machine.place("memory") is not None:
             size = int(self.data() * self.pool_ratio / len(self.machine.hosts["memory"])) >> 20
             flags = ["--listen", f"{self.machine.name}:{self.port}", "--dir", self.machine.directory / "memory"]
-            flags += ["--members", self.members]
+            flags += ["--members", self.members, "--metrics-listen", f"{self.machine.name}:{self.port + METRICS}"]
             self.machine.start("memory", self.command("memory", *flags, "--size", f"{size}MiB"))
 
     def own(self, nodes: list[int]) -> list[int]:
@@ -93,7 +102,8 @@ class Tenure:
             case "join":
                 cache = self.cache or int(self.data() * CACHE_SHARE / self.full_fleet())
                 for node in self.own(event.nodes):
-                    flags = ["--listen", self.address(node), "--cache", cache, "--log-format", "json"]
+                    flags = ["--listen", self.address(node), "--cache", cache]
+                    flags += ["--metrics-listen", self.address(node, METRICS)]
                     flags += ["--zone", self.zone("compute", machine.name)] if self.zones else []
                     machine.start(f"compute-{node}", self.command("compute", *flags))
             case "leave" | "kill":

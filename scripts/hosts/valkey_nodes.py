@@ -46,6 +46,9 @@ class Valkey:
         """Its replicas are placed without regard to zones, so none can be lost."""
         return []
 
+    def metrics_pages(self) -> list[str]:
+        return []
+
     def own(self) -> list[int]:
         return [node for node in range(self.full_fleet()) if self.location(node)[0] == self.machine.name]
 

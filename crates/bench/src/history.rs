@@ -136,6 +136,8 @@ pub struct Record {
     pub outcome: Outcome,
     /// Set on exactly one record of each request that counts towards rates and latencies.
     pub timed: bool,
+    /// This was not the request's first attempt.
+    pub retried: bool,
 }
 
 /// Times stop at about 71 minutes. Operations beyond that look concurrent, which is sound.

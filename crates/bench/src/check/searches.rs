@@ -56,6 +56,7 @@ impl Stay {
             kind,
             outcome,
             timed: false,
+            retried: false,
         })
     }
 }
@@ -227,6 +228,7 @@ mod tests {
             kind,
             outcome,
             timed: true,
+            retried: false,
         });
         let rules = Rules { first_absent_key: KEYS.ordinary, loaded: true, ..Rules::default() };
         let (findings, reads) = check_searches(KEYS, std::slice::from_ref(&history), searches, &rules);

@@ -11,7 +11,19 @@ fn id(number: u32) -> WriteId {
 }
 
 fn record(kind: Kind, outcome: Outcome, write: WriteId, sent: u32, ended: u32) -> Record {
-    Record { write, key: 0, due: sent, sent, ended, slot: 0, node: 0, kind, outcome, timed: true }
+    Record {
+        write,
+        key: 0,
+        due: sent,
+        sent,
+        ended,
+        slot: 0,
+        node: 0,
+        kind,
+        outcome,
+        timed: true,
+        retried: false,
+    }
 }
 
 fn write(write: WriteId, sent: u32, ended: u32) -> Record {

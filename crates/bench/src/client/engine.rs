@@ -128,7 +128,7 @@ impl<S: Source> Engine<'_, S> {
                 Next::Finished => return None,
             };
             let slot = self.context.keys.name(key).slot();
-            let request = Request { due, key, slot, kind, redirects: 0, asking: false };
+            let request = Request { due, key, slot, kind, redirects: 0, asking: false, retried: false };
             if kind == Kind::StrayRead {
                 let node = crate::load::scramble(self.taken) as usize % self.context.topology.node_count();
                 self.enqueue(request, node as NodeIndex);
@@ -148,7 +148,7 @@ impl<S: Source> Engine<'_, S> {
             self.exchange.retries.peek().filter(|retry| retry.0.0 <= now)
         {
             self.exchange.retries.pop();
-            self.route(request, node, now);
+            self.route(Request { retried: true, ..request }, node, now);
         }
     }
 

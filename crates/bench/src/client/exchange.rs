@@ -219,8 +219,8 @@ impl<'a, S: Source> Exchange<'a, S> {
 }
 
 fn record(attempt: &Attempt, outcome: Outcome, node: NodeIndex, now: Micros) -> Record {
-    let Attempt { request: Request { due, key, slot, kind, .. }, write, sent } = *attempt;
+    let Attempt { request: Request { due, key, slot, kind, retried, .. }, write, sent } = *attempt;
     let (due, sent, ended) = (record_time(due), record_time(sent), record_time(now));
     let timed = kind != Kind::StrayRead && outcome != Outcome::Unknown;
-    Record { write, key, due, sent, ended, slot, node, kind, outcome, timed }
+    Record { write, key, due, sent, ended, slot, node, kind, outcome, timed, retried }
 }

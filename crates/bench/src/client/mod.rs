@@ -103,6 +103,8 @@ struct Request {
     redirects: u8,
     /// Follows an ASK redirect.
     asking: bool,
+    /// An earlier attempt was redirected, refused or lost.
+    retried: bool,
 }
 
 #[derive(Clone, Copy)]

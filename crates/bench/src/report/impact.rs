@@ -266,7 +266,19 @@ mod tests {
     fn read(slot: u16, due_milliseconds: u32, ended_milliseconds: u32) -> Record {
         let (due, ended) = (due_milliseconds * 1000, ended_milliseconds * 1000);
         let (write, kind, outcome) = (WriteId::LOADED, Kind::Read, Outcome::Done);
-        Record { write, key: 0, due, sent: due, ended, slot, node: 0, kind, outcome, timed: true }
+        Record {
+            write,
+            key: 0,
+            due,
+            sent: due,
+            ended,
+            slot,
+            node: 0,
+            kind,
+            outcome,
+            timed: true,
+            retried: false,
+        }
     }
 
     #[test]

@@ -16,7 +16,7 @@ use super::Measurement;
 use crate::check::check_across_parts;
 use crate::history::Micros;
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 pub fn encode(measurement: &Measurement) -> Result<Vec<u8>> {
     let mut encoder = GzEncoder::new(Vec::new(), Compression::best());

@@ -74,6 +74,7 @@ fn write_latencies(Timeline { totals, seconds, plan, .. }: &Timeline<'_>, text: 
         ("GET, not hot", &totals.ordinary_get, None),
         ("SET, not hot", &totals.ordinary_set, None),
         ("before sent", &totals.send_delay, None),
+        ("sent again", &totals.retried, None),
     ];
     writeln!(
         text,

@@ -1,13 +1,14 @@
 //! The figures of a run, as `timeline.json` gives them.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use serde::{Serialize, Serializer};
 
 use super::Measurement;
 use super::impact::Impact;
 use super::latencies::{INFINITE, Latencies};
-use super::timing::{ByKind, NodeLoad, Second, TICK, TICKS_PER_SECOND};
+use super::timing::{ByKind, NodeLoad, Second, TICK, TICKS_PER_SECOND, Timing};
 use crate::check::Findings;
 use crate::client::Incidents;
 use crate::history::{MILLISECOND, Micros};
@@ -42,6 +43,7 @@ pub struct Timeline<'a> {
     pub incidents: &'a Incidents,
     pub events: Vec<EventFigures>,
     pub seconds: Vec<SecondFigures<'a>>,
+    pub nodes: BTreeMap<SocketAddr, NodeFigures<'a>>,
     pub plan: &'a Plan,
 }
 
@@ -81,7 +83,9 @@ pub struct Totals {
     /// Without the hot keys, if there are any.
     pub ordinary_get: Percentiles,
     pub ordinary_set: Percentiles,
+    /// Of the requests that were sent only once.
     pub send_delay: Percentiles,
+    pub retried: Percentiles,
     pub server_counters: BTreeMap<String, f64>,
     pub pool_verbs_per_read: Option<f64>,
     pub pool_verbs_per_request: Option<f64>,
@@ -98,6 +102,8 @@ pub struct SecondFigures<'a> {
     pub failed: u64,
     pub get: Percentiles,
     pub set: Percentiles,
+    pub send_delay: Percentiles,
+    pub retried: Percentiles,
     /// Without the hot keys, if there are any.
     pub ordinary_get_p99_ms: Wait,
     pub excused_get_p99_ms: Wait,
@@ -105,6 +111,13 @@ pub struct SecondFigures<'a> {
     pub nodes: usize,
     pub busiest_over_mean: f64,
     pub servers: Option<&'a Sample>,
+}
+
+/// For each second: the node's answers, and how long those requests had waited in all.
+#[derive(Serialize)]
+pub struct NodeFigures<'a> {
+    pub answered: Vec<u64>,
+    pub waited_ms: &'a [u64],
 }
 
 #[derive(Serialize)]
@@ -170,6 +183,7 @@ impl<'a> Timeline<'a> {
             incidents,
             events: timing.impacts.iter().map(|impact| event_figures(measurement, impact)).collect(),
             seconds: (0..timing.seconds.len()).map(|second| second_figures(measurement, second)).collect(),
+            nodes: timing.loads.keys().map(|&node| (node, node_figures(timing, node))).collect(),
             plan,
         }
     }
@@ -206,6 +220,8 @@ fn totals(Measurement { plan, timing, samples, merged, .. }: &Measurement) -> To
     let counter = |name| counters.get(name).copied();
     let compute_cpu: f64 = samples.iter().map(|sample| sample.compute_cpu_seconds).sum();
     let memory_cpu: f64 = samples.iter().map(|sample| sample.memory_cpu_seconds).sum();
+    let overall =
+        |pick: fn(&Second) -> &Latencies| Percentiles::of(&Latencies::sum(timing.seconds.iter().map(pick)));
     let duration = timing.seconds.len() as f64;
     let bytes_put =
         if plan.keys.zones > 0 { 0.0 } else { all.writes.count() as f64 * plan.value_size as f64 };
@@ -216,7 +232,8 @@ fn totals(Measurement { plan, timing, samples, merged, .. }: &Measurement) -> To
         set: Percentiles::of(&all.writes),
         ordinary_get: Percentiles::of(&ordinary.reads),
         ordinary_set: Percentiles::of(&ordinary.writes),
-        send_delay: Percentiles::of(&timing.send_delays),
+        send_delay: overall(|second| &second.send_delays),
+        retried: overall(|second| &second.retried),
         pool_verbs_per_read: ratio(
             counter("pool_read_verbs"),
             all.reads.count() as f64 * f64::from(plan.keys.group),
@@ -236,7 +253,7 @@ fn mean(loads: &[NodeLoad], nodes: usize) -> f64 {
 }
 
 fn second_figures(measurement: &Measurement, index: usize) -> SecondFigures<'_> {
-    let Second { answered, all, ordinary, judged, .. } = &measurement.timing.seconds[index];
+    let Second { answered, all, ordinary, judged, send_delays, retried } = &measurement.timing.seconds[index];
     let loads = measurement.timing.loads_in(index * TICKS_PER_SECOND, TICKS_PER_SECOND);
     let busiest = loads.iter().map(|load| load.answers as f64).reduce(f64::max);
     SecondFigures {
@@ -244,6 +261,8 @@ fn second_figures(measurement: &Measurement, index: usize) -> SecondFigures<'_> 
         failed: failures(all),
         get: Percentiles::of(&all.reads),
         set: Percentiles::of(&all.writes),
+        send_delay: Percentiles::of(send_delays),
+        retried: Percentiles::of(retried),
         ordinary_get_p99_ms: Wait(ordinary.reads.quantile(0.99)),
         excused_get_p99_ms: Wait(judged.reads.quantile(0.99)),
         excused_set_p99_ms: Wait(judged.writes.quantile(0.99)),
@@ -251,6 +270,12 @@ fn second_figures(measurement: &Measurement, index: usize) -> SecondFigures<'_> 
         busiest_over_mean: ratio(busiest, mean(&loads, loads.len())).unwrap_or(0.0),
         servers: measurement.samples.get(index),
     }
+}
+
+fn node_figures(timing: &Timing, node: SocketAddr) -> NodeFigures<'_> {
+    let seconds = timing.loads[&node].chunks(TICKS_PER_SECOND);
+    let answered = seconds.map(|ticks| ticks.iter().map(|load| load.answers).sum()).collect();
+    NodeFigures { answered, waited_ms: &timing.waits[&node] }
 }
 
 fn event_figures(measurement: &Measurement, impact: &Impact) -> EventFigures {

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::impact::{Impact, Watch};
 use super::latencies::{INFINITE, Latencies};
-use crate::client::Context;
-use crate::history::{History, Micros, Outcome, Record, SECOND};
+use crate::client::{Context, NodeIndex};
+use crate::history::{History, MILLISECOND, Micros, Outcome, Record, SECOND};
 use crate::plan::Plan;
 use crate::scenario::Occurrence;
 
@@ -27,9 +27,9 @@ pub struct Timing {
     pub seconds: Vec<Second>,
     /// Each node's load in every tick.
     pub loads: BTreeMap<SocketAddr, Vec<NodeLoad>>,
+    /// For each node and second, the milliseconds that the requests which it answered had waited in all.
+    pub waits: BTreeMap<SocketAddr, Vec<u64>>,
     pub impacts: Vec<Impact>,
-    /// From when each request was due until its last attempt was sent.
-    pub send_delays: Latencies,
     pub nodes_at_start: usize,
 }
 
@@ -42,6 +42,10 @@ pub struct Second {
     pub judged: ByKind,
     /// Without the hot keys. Empty if there are none.
     pub ordinary: ByKind,
+    /// From when a request was due until it was sent, if it was sent only once.
+    pub send_delays: Latencies,
+    /// The latencies of the others.
+    pub retried: Latencies,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -102,7 +106,7 @@ impl Timing {
         let mut loads =
             vec![vec![NodeLoad::default(); seconds.len() * TICKS_PER_SECOND]; context.topology.node_count()];
         let mut impacts: Vec<_> = watches.iter().map(Watch::empty_impact).collect();
-        let mut send_delays = Latencies::default();
+        let mut waits = vec![vec![0; seconds.len()]; loads.len()];
         let step_of = |time: u32, step| {
             (plan.warmup..plan.end)
                 .contains(&time.into())
@@ -111,6 +115,7 @@ impl Timing {
         for record in history.iter().filter(|record| record.timed) {
             if let Some(tick) = step_of(record.ended, TICK).filter(|_| record.outcome != Outcome::Failed) {
                 seconds[tick / TICKS_PER_SECOND].answered += 1;
+                waits[usize::from(record.node)][tick / TICKS_PER_SECOND] += latency(record);
                 loads[usize::from(record.node)][tick].add(&NodeLoad {
                     answers: 1,
                     slot: record.slot,
@@ -126,19 +131,25 @@ impl Timing {
                 watch.observe(record, latency, impact);
                 judged = watch.excuse(record, judged);
             }
-            send_delays.record((record.sent - record.due).into(), 1);
+            if record.retried {
+                second.retried.record(latency, 1);
+            } else {
+                second.send_delays.record((record.sent - record.due).into(), 1);
+            }
             second.all.record(record, latency);
             second.judged.record(record, judged);
             if plan.keys.hot > 0 && !plan.keys.hot_keys().contains(&record.key) {
                 second.ordinary.record(record, latency);
             }
         }
-        let loads = loads.into_iter().zip(0..).map(|(load, node)| (context.topology.address(node), load));
+        waits.iter_mut().flatten().for_each(|wait| *wait = (*wait + MILLISECOND / 2) / MILLISECOND);
+        let addresses = (0..loads.len()).map(|node| context.topology.address(node as NodeIndex));
+        let (loads, waits) = (addresses.clone().zip(loads).collect(), addresses.zip(waits).collect());
         let nodes_at_start = match &plan.fleet {
             Some(fleet) => fleet.compute_nodes,
             None => context.topology.map_at(context.clock, 0).nodes().len(),
         };
-        Self { seconds, loads: loads.collect(), impacts, send_delays, nodes_at_start }
+        Self { seconds, loads, waits, impacts, nodes_at_start }
     }
 
     pub fn merge(mut self, other: Self) -> Self {
@@ -147,8 +158,13 @@ impl Timing {
             second.all.add(&other.all);
             second.judged.add(&other.judged);
             second.ordinary.add(&other.ordinary);
+            second.send_delays.add(&other.send_delays);
+            second.retried.add(&other.retried);
         }
-        self.send_delays.add(&other.send_delays);
+        for (address, other) in other.waits {
+            let seconds = self.waits.entry(address).or_insert_with(|| vec![0; other.len()]);
+            seconds.iter_mut().zip(other).for_each(|(wait, other)| *wait += other);
+        }
         for (address, other) in other.loads {
             let ticks = self.loads.entry(address).or_insert_with(|| vec![NodeLoad::default(); other.len()]);
             ticks.iter_mut().zip(&other).for_each(|(load, other)| load.add(other));
