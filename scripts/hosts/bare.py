@@ -152,18 +152,26 @@ def link(address: str, seconds: float) -> dict[str, float]:
         return {"mb_s": sum(threads.map(stream, range(STREAMS))) / 1e6 / (time.monotonic() - start)}
 
 
-def syncs(directory: Path, size: int, seconds: float) -> dict[str, float]:
-    """Overwrites a file in order, past the page cache, and syncs each write."""
+def write_and_sync(file: int, block: mmap.mmap, offset: int) -> None:
+    os.pwrite(file, block, offset)
+    os.fdatasync(file)
+
+
+def read(file: int, block: mmap.mmap, offset: int) -> None:
+    os.preadv(file, [block], offset)
+
+
+def disk(directory: Path, access: Callable[[int, mmap.mmap, int], None], size: int, seconds: float) -> dict[str, float]:
+    """Goes through a written file in order, past the page cache, one access at a time."""
     path, block, waits = directory / "bare", mmap.mmap(-1, size), list[float]()
-    path.write_bytes(bytes(FILE_BYTES))
-    file = os.open(path, os.O_WRONLY | os.O_DIRECT)
+    path.write_bytes(os.urandom(MEBIBYTE) * (FILE_BYTES // MEBIBYTE))
+    file = os.open(path, os.O_RDWR | os.O_DIRECT)
     path.unlink()
     os.fsync(file)
     block.write(os.urandom(size))
     end = time.monotonic() + seconds
     while (began := time.monotonic()) < end or len(waits) < 2:
-        os.pwrite(file, block, len(waits) * size % FILE_BYTES)
-        os.fdatasync(file)
+        access(file, block, len(waits) * size % FILE_BYTES)
         waits.append(time.monotonic() - began)
     os.close(file)
     return {"mb_s": size * len(waits) / 1e6 / sum(waits), **percentiles(waits)}

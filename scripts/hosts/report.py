@@ -5,30 +5,31 @@ import argparse
 import json
 import subprocess
 import sys
-from collections.abc import Iterable
-from datetime import datetime
 from itertools import groupby
 from math import inf
 from pathlib import Path
 from statistics import mean, median
 from typing import Any
 
+import times
+from phases import FAULTS, Run
+from records import read_records
+from times import print_table
+
 HEADINGS = (
     "at", "event", "nodes", "answered/s", "failed", "GET p50", "p99", "worst p99", "SET p99", "longest",
     "B/request", "worst", "verbs/read", "frames", "confirms", "moves", "takeovers", "victim's after",
 )  # fmt: skip
-STRIKE_COMPUTE_NODES = ("kill", "freeze", "lose-zone")
 
 
 def readings(path: Path) -> dict[int, Any]:
     return dict(json.loads(line) for line in path.read_text().splitlines())
 
 
-def read_takeovers(out: Path) -> list[tuple[float, str]]:
+def read_takeovers(run: Run) -> list[tuple[float, str]]:
     """When each partition was taken, and from which address."""
-    lines = (line for log in out.rglob("compute-*.log") for line in log.read_text().splitlines())
-    entries = (json.loads(line) for line in lines if "took over a partition" in line)
-    return [(datetime.fromisoformat(entry["timestamp"]).timestamp(), entry.get("from")) for entry in entries]
+    entries = (entry for host in run.servers() for entry in host.logged("compute-*", "took over a partition"))
+    return [(time, entry.get("from")) for time, entry in entries]
 
 
 def figures(seconds: list[Any]) -> list[str]:
@@ -61,18 +62,12 @@ def figures(seconds: list[Any]) -> list[str]:
     ]
 
 
-def print_table(rows: Iterable[Iterable[str]]) -> None:
-    table = [list(row) for row in rows]
-    widths = [max(map(len, column)) for column in zip(*table)]
-    print("\n" + "\n".join("  ".join(map(str.rjust, row, widths)) for row in table))
-
-
 def print_events(run: Any, seconds: list[Any], takeovers: list[tuple[float, str]]) -> None:
     def row(event: Any, end: int) -> list[str]:
         at, since = event["second"], run["start"] + event["second"]
         # An heir's clock may be a little behind the victim's.
         taken = [(time - since, owner) for time, owner in takeovers if -0.1 <= time - since < end - at - 0.1]
-        victims = [run["addresses"][node] for node in event["nodes"] if event["action"] in STRIKE_COMPUTE_NODES]
+        victims = [run["addresses"][node] for node in event["nodes"] if event["action"] in FAULTS]
         delays = [delay for delay, owner in taken if owner in victims]
         last = f"{max(delays):.3f} s" if delays else ""
         return [f"{at} s", event["action"], *figures(seconds[at:end]), str(len(taken)), last]
@@ -91,8 +86,10 @@ def show(out: Path, name: str, tenure: str, clock_skew: str = "50ms") -> bool:
     if (timeline := next(out.rglob(f"{name}/timeline.json"), None)) is None:
         return False
     description = next(out.rglob(f"{name}/run.json"))
-    run = json.loads(description.read_text())
-    print_events(run, json.loads(timeline.read_text())["seconds"], read_takeovers(out))
+    run = Run(json.loads(description.read_text()), json.loads(timeline.read_text()), read_records(out))
+    print_events(run.facts, run.timeline["seconds"], read_takeovers(run))
+    if all(host.facts("probe") for host in run.servers()):
+        times.show(run)
     print()
     health = readings(description.with_name("health.jsonl"))
     for _, alike in groupby(health.items(), lambda reading: [bool(value) for value in reading[1].values()]):

@@ -19,6 +19,7 @@ from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 from signal import SIGKILL
+from socket import gethostbyname
 from subprocess import PIPE
 
 import bare
@@ -154,16 +155,16 @@ class Part:
         ring = servers if machine.name in servers else hosts["load"]
         others = [self.bare_address(host) for host in servers if host != machine.name]
         plan: list[tuple[int, str, Callable[[], dict[str, float]]]] = [(0, "core", bare.core)]
-        if machine.name in servers:
-            plan.append((1, "sync", partial(bare.syncs, machine.directory, 4096, 2)))
-            plan.append((6, "disk", partial(bare.syncs, machine.directory, bare.MEBIBYTE, 3)))
         if others:
-            plan.append((13, "round_trip", partial(bare.exchanges, others, 200, 3)))
+            plan.append((2, "round_trip", partial(bare.exchanges, others, 200, 3)))
         if others and machine.place("load") is not None:
-            plan.append((18, "peak", partial(bare.exchanges, others, self.rate / len(hosts["load"]), 8)))
+            plan.append((7, "peak", partial(bare.exchanges, others, self.rate / len(hosts["load"]), 8)))
         if machine.name in ring:
-            neighbour = self.bare_address(ring[ring.index(machine.name) - 1])
-            plan.append((30, "link", partial(bare.link, neighbour, 4)))
+            plan.append((19, "link", partial(bare.link, self.bare_address(ring[ring.index(machine.name) - 1]), 4)))
+        if machine.name in servers:
+            plan.append((25, "sync", partial(bare.disk, machine.directory, bare.write_and_sync, 4096, 2)))
+            plan.append((29, "write", partial(bare.disk, machine.directory, bare.write_and_sync, bare.MEBIBYTE, 2)))
+            plan.append((33, "read", partial(bare.disk, machine.directory, bare.read, bare.MEBIBYTE, 2)))
         results = {}
         for second, name, measure in plan:
             sleep_until(self.options.at + second)
@@ -175,8 +176,9 @@ class Part:
         if machine.place("load") is not None:
             sleep_until(options.at)
             self.bench("load", machine.out, ["--overwrite", str(options.overwrite)])
-            facts = {"from": options.at, "until": time.time(), "writes": options.keys * (1 + options.overwrite)}
-            (machine.out / f"load-{options.at}.json").write_text(json.dumps(facts))
+            written = options.keys * (1 + options.overwrite) * options.value_size
+            facts = {"from": options.at, "until": time.time(), "bytes": written}
+            (machine.out / "load.json").write_text(json.dumps(facts))
 
     def bench(self, workload: str, out: Path, flags: list[str]) -> None:
         options, machine = self.options, self.machine
@@ -218,7 +220,9 @@ class Part:
             work.append(threads.submit(self.bench, "steady", out, flags))
             if machine.place("operator") == 0:
                 addresses = list(map(self.system.address, range(self.nodes)))
-                facts = {"start": start, "hosts": machine.hosts, "addresses": addresses}
+                # The generators know nodes by these.
+                resolved = [f"{gethostbyname(host)}:{port}" for host, port in (each.split(":") for each in addresses)]
+                facts = {"start": start, "hosts": machine.hosts, "addresses": addresses, "resolved": resolved}
                 (out / "run.json").write_text(json.dumps(asdict(scenario) | facts))
                 work.append(threads.submit(record_health))
             for task in work:

@@ -21,7 +21,10 @@ import bare
 from machines import SYSTEM, USER, running, sleep_until, status_of
 
 TICK = 1000 / os.sysconf("SC_CLK_TCK")
-GAUGES = ("partitions", "held_requests", "pool_used_percent", "is_planner", "exposed_bytes", "memory_unloaded_bytes")
+GAUGES = (
+    "partitions", "held_requests", "is_planner", "relayed_slots", "cache_page_bytes", "pool_used_percent",
+    "pool_members_unreachable", "exposed_bytes", "memory_unloaded_bytes",
+)  # fmt: skip
 METRIC = re.compile(r'^tenure_(\w+)(?:\{(?:command="(get|set|cluster)")?,?(?:le="(.+)")?\})? (\S+)$', re.MULTILINE)
 # A frozen node must not hold up the other readings.
 PATIENCE = 0.3
