@@ -79,13 +79,18 @@ def drive(options: argparse.Namespace) -> None:
 
     def part(host: str) -> bool:
         command = shlex.join([*sys.argv, "--host", host, "--at", str(at)])
-        status = subprocess.run([*reach, host, f"cd {shlex.quote(str(Path.cwd()))} && {command}"], check=False)
-        files = subprocess.run([*reach, host, shlex.join(["tar", "cC", str(out), host])], stdout=PIPE, check=False)
+        command = f"cd {shlex.quote(str(Path.cwd()))} && {command}"
+        return subprocess.run([*reach, host, command], check=False).returncode == 0
+
+    def gather(host: str) -> None:
+        command = shlex.join(["tar", "cC", str(out), "--warning=no-file-changed", host])
+        files = subprocess.run([*reach, host, command], stdout=PIPE, check=False)
         subprocess.run(["tar", "xC", gathered], input=files.stdout, check=False)
-        return status.returncode == 0
 
     with ThreadPoolExecutor(len(hosts)) as threads:
         failed = [host for host, is_done in zip(hosts, threads.map(part, hosts)) if not is_done]
+        # Only now, since a host whose own part ends early goes on serving and recording.
+        list(threads.map(gather, hosts))
     is_correct = options.step not in SCENARIOS or report.show(gathered, f"{options.step}-{at}", options.tenure)
     if failed or not is_correct:
         raise SystemExit(f"the step failed on {', '.join(failed) or 'no host, but the check did'}")
