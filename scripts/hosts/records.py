@@ -51,8 +51,8 @@ class Host:
         return [json.loads(line) for line in whole_lines(self.directory / "usage.log")]
 
     def during(self, start: float, end: float) -> list[Any]:
-        """Each second that overlaps that time by half or more, and at least the one in which it ends."""
-        return [line for line in self.lines if min(start + 0.5, end) <= line["until"] < max(end + 0.5, start + 1)]
+        """The lines that overlap that time. One covers several seconds if the recorder was held up."""
+        return [line for line in self.lines if start < line["until"] < end + max(round(line["elapsed"] / 1000), 1)]
 
     def clock_ahead(self, time: float) -> float:
         lines = self.during(time - CLOCK_WINDOW, time + CLOCK_WINDOW)

@@ -54,7 +54,8 @@ def machine(used: Usage) -> list[str]:
     own, kernel, instruments = cores(ours, "user"), cores(ours, "system"), cores(INSTRUMENTS, "user", "system")
     others = used.rate("user", "system", "interrupts") / 1000 - own - kernel - instruments
     idle, stolen = used.rate("idle", "iowait") / 1000, used.rate("stolen") / 1000
-    disk = max(used, key=lambda name: used[name] if name.endswith(".kb_written") else -1).rpartition(".")[0]
+    busiest = max(used, key=lambda name: used[name] if name.endswith(".kb_written") else -1, default="")
+    disk = busiest.rpartition(".")[0]
     return [
         *(f"{share:.2f}" for share in (own, kernel, others, instruments, stolen, idle, cores(ours, "queued"))),
         f"{used.rate(f'{disk}.busy') / 1000:.0%}",
