@@ -113,9 +113,15 @@ fn generators_that_share_a_cluster_merge_into_one_verdict() {
     assert!(printed(&bench(directory, "merge bench-results/part-1.json.gz")).contains("had 2 parts"));
     let merged = bench(directory, "merge bench-results/part-0.json.gz bench-results/part-1.json.gz");
     assert!(merged.status.success(), "{}", printed(&merged));
-    let totals = &timeline(directory)["totals"];
-    let requests = totals["get"]["count"].as_u64().unwrap() + totals["set"]["count"].as_u64().unwrap();
+    let timeline = timeline(directory);
+    let count = |kind: &str| timeline["totals"][kind]["count"].as_u64().unwrap();
+    let requests = count("get") + count("set");
     assert!(requests.abs_diff(8000) < 600, "{requests}");
+    assert_eq!(count("send_delay") + count("retried"), requests);
+    let nodes = timeline["nodes"].as_object().unwrap();
+    let of_nodes = |name: &str| nodes.values().map(|node| node[name][1].as_u64().unwrap()).sum::<u64>();
+    assert_eq!(of_nodes("answered"), timeline["seconds"][1]["answered"]);
+    assert_eq!(of_nodes("waited_ms") > 0, of_nodes("answered") > 0);
 }
 
 #[derive(Clone, Copy, PartialEq)]
