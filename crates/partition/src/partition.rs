@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use tenure_host::now;
 use tenure_pool::{Leases, Moment, PartitionId, Pool};
 
@@ -34,6 +34,8 @@ pub struct Site {
     pub(crate) hearsay: Rc<Hearsay>,
     pub(crate) repair_pace: Pace,
     pub(crate) readership: Rc<Readership>,
+    /// For encoding batches. Links copy a short one at once, so the next can use the same bytes.
+    pub(crate) scratch: RefCell<BytesMut>,
 }
 
 impl Site {
@@ -46,6 +48,7 @@ impl Site {
             hearsay: Rc::default(),
             repair_pace: Pace::default(),
             readership: Rc::default(),
+            scratch: RefCell::default(),
         })
     }
 

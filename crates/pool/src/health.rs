@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{Either, select};
-use tenure_host::{Instant, hooks, now, sleep, sleep_until, spawn, timeout};
+use tenure_host::{Instant, hooks, latest_reading, now, sleep, sleep_until, spawn, timeout};
 use tenure_verbs::Link;
 
 use crate::member::Member;
@@ -39,6 +39,13 @@ pub enum Health {
     Sound,
     Lagging,
     Down,
+}
+
+/// When work was given to a pair of members, and which of them were sound then.
+#[derive(Clone, Copy)]
+pub struct Choice {
+    pub made_at: Instant,
+    were_sound: [bool; 2],
 }
 
 impl Member {
@@ -164,15 +171,35 @@ impl Pool {
         members: &[MemberId],
         work: impl Future<Output = T>,
     ) -> Result<T, PoolError> {
-        let &[first, second] = members else { return Ok(work.await) };
-        let were_sound = [first, second].map(|member| self.health(member) == Health::Sound);
-        let chosen_at = (were_sound != [true; 2]).then(now);
+        self.unless_one_lags_since(self.choose(members), members, work).await
+    }
+
+    #[inline]
+    pub fn choose(&self, members: &[MemberId]) -> Choice {
+        let is_sound = |at| members.get(at).is_none_or(|&member| self.health(member) == Health::Sound);
+        Choice { made_at: latest_reading(), were_sound: [0, 1].map(is_sound) }
+    }
+
+    /// The same, for work that began at `choice`, and that nobody has watched since.
+    pub async fn unless_one_lags_since<T>(
+        &self,
+        Choice { made_at, were_sound }: Choice,
+        members: &[MemberId],
+        work: impl Future<Output = T>,
+    ) -> Result<T, PoolError> {
+        let &[_, second] = members else { return Ok(work.await) };
+        let chosen_at = (were_sound != [true; 2]).then_some(made_at);
         let is_better = |&other: &MemberId| !members.contains(&other) && self.health(other) == Health::Sound;
         let may_choose_again = || {
             chosen_at.is_some_and(|at| at.elapsed() >= CHOICE_LIFE) && self.members().iter().any(is_better)
         };
-        let straggler =
-            self.straggler(members, |member| were_sound[usize::from(member == second)] || may_choose_again());
+        let straggler = async {
+            if latest_reading() >= made_at + SECOND_CHOICE_AFTER {
+                self.compare(members);
+            }
+            self.straggler(members, |member| were_sound[usize::from(member == second)] || may_choose_again())
+                .await
+        };
         match select(pin!(work), pin!(straggler)).await {
             Either::Left((output, _)) => Ok(output),
             Either::Right((member, _)) => Err(self.why_unsound(member)),

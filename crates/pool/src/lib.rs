@@ -53,7 +53,7 @@ pub use departure::{
 pub use domains::Sharing;
 pub use error::{AdminError, PoolError, Refusal};
 pub use fork::ForkNews;
-pub use health::{Health, SECOND_CHOICE_AFTER};
+pub use health::{Choice, Health, SECOND_CHOICE_AFTER};
 pub use init::init;
 pub use layout::{CELL_BYTES, Layout, RESERVE_BYTES, SLOTS, STAMP_BYTES};
 pub use lease::{Lease, LeaseId, Leases, Moment};

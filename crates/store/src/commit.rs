@@ -1,11 +1,17 @@
 //! Group commit: a partition's next batch fills while the earlier ones are in flight.
+//!
+//! S200: a partition that has been written to keeps one task, which replies wake. It sends a batch and takes its outcome on the spot,
+//! with no future, timer or allocation of the batch's own. A batch that must wait for room, or whose answers are not a prompt yes from
+//! both copies, gets a whole [append](Partition::append), which takes it up where it stands.
 
-use std::future::pending;
-use std::pin::pin;
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
+use std::task::{Context, Poll, Waker, ready};
 
 use futures_util::future::select;
-use tenure_host::{hooks, spawn};
+use tenure_host::{hooks, latest_reading, spawn};
 use tenure_partition::{Error, Partition, Write};
 
 use crate::activity::Step;
@@ -15,45 +21,148 @@ use crate::ownership::{Finished, Ownership};
 use crate::pages::is_page;
 use crate::receipts::Ledger;
 use crate::stats::count;
-use crate::{Operation, Outcome, Refusal};
+use crate::{Operation, Outcome, Refusal, Standing};
 
 /// With its share of checkpoints and cleaning.
 const WORK_OF_A_WRITE: usize = 3;
 /// A worker with more partitions committing than this is behind with its writes, and gains more from fuller batches.
 const MOST_COMMITS_TO_OVERLAP: usize = 24;
 
+/// A partition's task for its commits.
+#[derive(Default)]
+pub(crate) struct Committer {
+    is_running: Cell<bool>,
+    /// From when it first runs.
+    waker: RefCell<Option<Waker>>,
+}
+
+impl Committer {
+    #[inline]
+    pub fn wake(&self) {
+        self.waker.borrow().as_ref().inspect(|waker| waker.wake_by_ref());
+    }
+}
+
+/// Never resolves. To poll it is to be woken when the time is next confirmed.
+type TimeNews<'a> = Pin<&'a mut dyn Future<Output = ()>>;
+
 impl<O: Operation> Ownership<O> {
     /// The task runs after the others that are ready, so the batch holds all that this turn brought.
+    #[inline]
     pub fn start_committing(self: &Rc<Self>, partition: &Rc<Partition>) {
-        if self.activity.get().is_committing() {
-            if self.wants_overlap(partition) {
-                self.progressed.notify();
-            }
+        if !self.activity.get().is_committing() {
+            self.take_step(Step::BeginCommits);
+        } else if !self.wants_overlap(partition) {
             return;
         }
-        self.take_step(Step::BeginCommits);
-        let (ownership, partition) = (self.clone(), partition.clone());
-        spawn(async move {
-            if !ownership.feed.is_known() {
-                Box::pin(ownership.look_for_feed(&partition)).await;
-            }
-            while ownership.batches_in_flight() > 0 || ownership.launch() {
-                ownership.commit_oldest(&partition).await;
-            }
-            ownership.take_step(Step::EndCommits);
-        });
+        if self.committer.is_running.replace(true) {
+            self.committer.wake();
+        } else {
+            spawn(self.clone().keep_committing(partition.clone()));
+        }
     }
 
-    async fn commit_oldest(self: &Rc<Self>, partition: &Rc<Partition>) {
-        let has_puts = self.queues.borrow().flying.batches[0].has_puts;
+    /// Until the partition has departed.
+    async fn keep_committing(self: Rc<Self>, partition: Rc<Partition>) {
+        self.committer.waker.replace(Some(poll_fn(|context| Poll::Ready(context.waker().clone())).await));
+        let mut time_news: TimeNews = pin!(self.shared.clock.news());
+        while poll_fn(|_| self.poll_for_work()).await {
+            if !self.feed.is_known() {
+                Box::pin(self.look_for_feed(&partition)).await;
+            }
+            while !poll_fn(|context| self.commit_promptly(&partition, &mut time_news, context)).await {
+                Box::pin(self.append_oldest(&partition, &mut time_news)).await;
+            }
+            self.take_step(Step::EndCommits);
+        }
+        self.committer.is_running.set(false);
+        self.committer.waker.take();
+    }
+
+    /// False if there will be no more.
+    fn poll_for_work(&self) -> Poll<bool> {
+        let has_work = self.activity.get().is_committing();
+        if has_work || self.standing.get() == Standing::Absent {
+            Poll::Ready(has_work)
+        } else {
+            Poll::Pending
+        }
+    }
+
+    /// True once all is saved, and false if the oldest batch needs a whole append.
+    fn commit_promptly(
+        self: &Rc<Self>,
+        partition: &Rc<Partition>,
+        time_news: &mut TimeNews,
+        context: &mut Context<'_>,
+    ) -> Poll<bool> {
+        loop {
+            let is_short_of_room = self.is_short_of_room();
+            if self.batches_in_flight() == 0 {
+                if !self.launch() {
+                    return Poll::Ready(true);
+                } else if !is_short_of_room {
+                    self.admit_crowded_out(partition);
+                }
+            }
+            if is_short_of_room || hooks::provoke("store: give a batch a whole append") {
+                return Poll::Ready(false);
+            }
+            if partition.batches_sent() == 0 {
+                match self.send(partition, 0, time_news, context) {
+                    Poll::Ready(true) => {}
+                    Poll::Pending if !self.queues.borrow().flying.batches[0].is_late => return Poll::Pending,
+                    _ => return Poll::Ready(false),
+                }
+            }
+            let (writes, has_puts, is_late) = {
+                let Flying { batch, has_puts, is_late, .. } = &self.queues.borrow().flying.batches[0];
+                (batch.writes.clone(), *has_puts, *is_late)
+            };
+            match partition.poll_saved(context, has_puts, &writes, |write| self.note_committed(write)) {
+                Poll::Ready(true) => {}
+                Poll::Pending if !is_late => {
+                    self.send_followers(partition, time_news, context);
+                    return Poll::Pending;
+                }
+                _ => return Poll::Ready(false),
+            }
+            drop(writes);
+            self.end_oldest(partition, has_puts, Ok(()));
+        }
+    }
+
+    async fn append_oldest(self: &Rc<Self>, partition: &Rc<Partition>, time_news: &mut TimeNews<'_>) {
+        let (writes, origin, has_puts) = {
+            let Flying { batch, has_puts, .. } = &self.queues.borrow().flying.batches[0];
+            (batch.writes.clone(), batch.origin, *has_puts)
+        };
         self.queues.borrow_mut().bars_puts = has_puts && self.is_short_of_room();
         self.admit_crowded_out(partition);
-        let appended =
-            select(pin!(self.append(partition)), pin!(self.send_followers(partition))).await.factor_first().0;
+        let append = async move {
+            if let Some(origin) = origin.filter(|_| partition.batches_sent() == 0) {
+                self.shared.clock.confirm(origin, self.patience_left()).await?;
+            }
+            partition
+                .append_as(has_puts, &writes, self.patience_left(), |write| self.note_committed(write))
+                .await
+        };
+        let followers = poll_fn(|context| {
+            self.send_followers(partition, time_news, context);
+            Poll::Pending
+        });
+        let appended = select(pin!(append), followers).await.factor_first().0;
+        let has_failed = appended.is_err();
+        self.end_oldest(partition, has_puts, appended);
+        if self.queues.borrow().bars_puts {
+            self.lift_bar(partition, has_failed).await;
+        }
+    }
+
+    fn end_oldest(self: &Rc<Self>, partition: &Rc<Partition>, has_puts: bool, appended: Result<(), Error>) {
         if has_puts {
             self.note_puts(&appended);
         }
-        let has_failed = appended.is_err();
         match appended {
             Ok(()) => self.acknowledge(partition),
             Err(error) => self.recover_from(error),
@@ -64,28 +173,27 @@ impl<O: Operation> Ownership<O> {
         if self.activity.get().may_begin_errand() && partition.tail_urgency().is_due() {
             self.start_cycle();
         }
-        if self.queues.borrow().bars_puts {
-            self.lift_bar(partition, has_failed).await;
-        }
     }
 
     fn batches_in_flight(&self) -> usize {
         self.queues.borrow().flying.batches.len()
     }
 
-    /// The writes of a batch in flight, once it may be sent, and whether it has puts.
-    async fn clear(&self, partition: &Partition, position: usize) -> Result<(Rc<Vec<Write>>, bool), Error> {
-        let origin = self.queues.borrow().flying.batches[position].batch.origin;
-        if let Some(origin) = origin.filter(|_| position >= partition.batches_sent()) {
-            self.shared.clock.confirm(origin, self.patience_left()).await?;
+    /// Sends the first batch in flight that is unsent. False if it would have to wait for more than the time.
+    fn send(
+        &self,
+        partition: &Partition,
+        position: usize,
+        time_news: &mut TimeNews,
+        context: &mut Context<'_>,
+    ) -> Poll<bool> {
+        let (Flying { batch, has_puts, launched, .. }, clock) =
+            (&self.queues.borrow().flying.batches[position], &self.shared.clock);
+        if batch.origin.is_some() && !clock.is_confirmed(*launched) {
+            ready!(time_news.as_mut().poll(context));
         }
-        let flying = &self.queues.borrow().flying.batches[position];
-        Ok((flying.batch.writes.clone(), flying.has_puts))
-    }
-
-    async fn append(&self, partition: &Rc<Partition>) -> Result<(), Error> {
-        let (writes, has_puts) = self.clear(partition, 0).await?;
-        partition.append_as(has_puts, &writes, self.patience_left(), |write| self.note_committed(write)).await
+        let has_right_deadlines = batch.origin.is_none_or(|origin| clock.vouch_for(origin).is_ok());
+        Poll::Ready(has_right_deadlines && partition.send_now(*has_puts, &batch.writes))
     }
 
     #[inline]
@@ -96,35 +204,39 @@ impl<O: Operation> Ownership<O> {
             && !self.is_short_of_room()
     }
 
-    /// S30: sends further batches while the oldest is being appended. It never ends by itself.
-    async fn send_followers<T>(self: &Rc<Self>, partition: &Rc<Partition>) -> T {
-        let is_ready = || {
+    /// S30: sends what further batches it can, while the oldest is unsaved.
+    fn send_followers(
+        self: &Rc<Self>,
+        partition: &Rc<Partition>,
+        time_news: &mut TimeNews,
+        context: &mut Context<'_>,
+    ) {
+        let is_ready = |position| {
             let queues = &mut *self.queues.borrow_mut();
-            queues.flying.batches.len() > partition.batches_sent()
-                || !queues.staged.writes.is_empty()
-                    && queues.receipts.ledger().is_none_or(|ledger| ledger.can_overlap())
-                    && !self.may_have_feed(queues)
+            queues.flying.batches.get(position).map(|flying: &Flying<O>| !flying.must_wait).unwrap_or_else(
+                || {
+                    !queues.staged.writes.is_empty()
+                        && queues.receipts.ledger().is_none_or(|ledger| ledger.can_overlap())
+                        && !self.may_have_feed(queues)
+                },
+            )
         };
-        loop {
-            self.progressed.until(|| is_ready() && self.wants_overlap(partition)).await;
-            let position = partition.batches_sent();
+        while let position = partition.batches_sent()
+            && is_ready(position)
+            && self.wants_overlap(partition)
+        {
             if position == self.batches_in_flight() {
                 assert!(self.launch(), "it has writes");
                 self.admit_crowded_out(partition);
             }
-            match self.clear(partition, position).await {
-                // The log has moved meanwhile.
-                Ok(_) if position != partition.batches_sent() => {}
-                Ok((writes, has_puts)) if partition.send_ahead(has_puts, &writes) => {
-                    self.queues.borrow_mut().flying.batches[position].has_followed = true;
-                }
-                _ => return pending().await,
-            }
+            let Poll::Ready(is_sent) = self.send(partition, position, time_news, context) else { return };
+            let flying = &mut self.queues.borrow_mut().flying.batches[position];
+            (flying.has_followed, flying.must_wait) = (flying.has_followed || is_sent, !is_sent);
         }
     }
 
     /// Closes the staged batch, and returns whether it has anything to write.
-    fn launch(&self) -> bool {
+    fn launch(self: &Rc<Self>) -> bool {
         let queues = &mut *self.queues.borrow_mut();
         let has_puts =
             queues.staged.has_puts && queues.staged.writes.iter().any(|write| write.value.is_some());
@@ -138,7 +250,22 @@ impl<O: Operation> Ownership<O> {
         hooks::spend(hooks::Work::Put, batch.writes.len());
         count(&self.pool_work, WORK_OF_A_WRITE * batch.writes.len());
         let (sent_jobs, sheets) = (batch.jobs.len(), batch.writes.len() - other_writes);
-        queues.flying.batches.push_back(Flying { batch, sent_jobs, sheets, has_puts, has_followed: false });
+        let launched = self.shared.pool.moment();
+        if batch.origin.is_some() {
+            self.shared.clock.ask(launched);
+        }
+        queues.flying.batches.push_back(Flying {
+            batch,
+            sent_jobs,
+            sheets,
+            has_puts,
+            has_followed: false,
+            must_wait: false,
+            launched,
+            launched_at: latest_reading(),
+            is_late: false,
+        });
+        self.watch_flight();
         queues.flying.renew_filter();
         queues.unconfirmed.note_launch();
         true

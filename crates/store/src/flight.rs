@@ -7,8 +7,9 @@
 
 use std::collections::VecDeque;
 
-use tenure_host::hooks;
+use tenure_host::{Instant, hooks};
 use tenure_partition::{KeyHash, Write};
+use tenure_pool::Moment;
 
 use crate::Operation;
 use crate::batch::{Batch, Filter};
@@ -26,6 +27,13 @@ pub(crate) struct Flying<O> {
     pub has_puts: bool,
     /// It has been sent behind another, and so shares any doubt about that one.
     pub has_followed: bool,
+    /// It could not be, and is tried again only when it is the oldest.
+    pub must_wait: bool,
+    /// S11: if it has deadlines, it is sent only once the time has been confirmed since then.
+    pub launched: Moment,
+    pub launched_at: Instant,
+    /// See [`crate::lateness`].
+    pub is_late: bool,
 }
 
 pub(crate) struct Flight<O> {

@@ -6,7 +6,7 @@
 //! 1. It waits in line behind earlier operations on its keys, and for their values to load (`lines`, `loads`).
 //! 2. It is executed against the newest state of those keys, pending writes included (`view`, `execute`).
 //! 3. If it wrote, or saw a pending write, it joins the partition's next batch, and finishes when that is in
-//!    the log (`staging`, `commit`). Several may be in flight (`flight`); writes to one key within a batch become one.
+//!    the log (`staging`, `commit`). Several may be in flight (`flight`, `lateness`); writes to one key within a batch become one.
 //!    Otherwise it finishes when the partition's seats have confirmed its owner (`confirmation`).
 //!
 //! Every operation has one budget of bytes and time (`meter`). One that uses more than a little of it takes the first two
@@ -40,6 +40,7 @@ mod holding;
 mod intake;
 mod job;
 mod keys;
+mod lateness;
 mod later_times;
 mod lines;
 mod listing;

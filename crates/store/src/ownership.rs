@@ -11,10 +11,12 @@ use tenure_pool::{Moment, PartitionId};
 
 use crate::activity::Activity;
 use crate::batch::Batch;
+use crate::commit::Committer;
 use crate::confirmation::{Confirmations, Unconfirmed};
 use crate::feed::Feed;
 use crate::flight::Flight;
 use crate::job::{Job, JobState};
+use crate::lateness::Watch;
 use crate::later_times::Lookouts;
 use crate::lines::Lines;
 use crate::loads::Loads;
@@ -32,6 +34,9 @@ pub(crate) struct Ownership<O> {
     pub shared: Rc<Shared>,
     pub loads: Weak<Loads<O>>,
     pub confirmations: Weak<Confirmations<O>>,
+    pub watch: Weak<Watch<O>>,
+    pub is_watched: Cell<bool>,
+    pub committer: Committer,
     /// When it arrived, or was last able to confirm an answer.
     pub able_tick: Cell<u32>,
     /// When its latest load began.
@@ -56,7 +61,7 @@ pub(crate) struct Ownership<O> {
     pub knows_told_time: Cell<bool>,
     pub lookouts: Lookouts,
     pub resuming: Cell<bool>,
-    /// Notified when a commit or a cycle ends, when a batch could follow another, and when the standing changes.
+    /// Notified when a commit or a cycle ends, and when the standing changes.
     pub progressed: Signal,
 }
 
@@ -147,6 +152,9 @@ impl<O: Operation> Ownership<O> {
             shared,
             loads: store.loads.clone(),
             confirmations: store.confirmations.clone(),
+            watch: store.watch.clone(),
+            is_watched: Cell::new(false),
+            committer: Committer::default(),
             last_load: Cell::default(),
             standing: Cell::new(Standing::Arriving),
             partition: OnceCell::new(),
@@ -179,6 +187,7 @@ impl<O: Operation> Ownership<O> {
     pub fn set_standing(&self, standing: Standing) {
         self.standing.set(standing);
         self.progressed.notify();
+        self.committer.wake();
         self.shared.changed.notify();
     }
 

@@ -13,6 +13,7 @@ use crate::budget::Cache;
 use crate::confirmation::Confirmations;
 use crate::intake::Intake;
 use crate::job::{JobState, Work};
+use crate::lateness::Watch;
 use crate::loads::Loads;
 use crate::ownership::Ownership;
 use crate::receipts::Senders;
@@ -83,6 +84,7 @@ pub(crate) struct Inner<O> {
     pub shared: Rc<Shared>,
     pub loads: Weak<Loads<O>>,
     pub confirmations: Weak<Confirmations<O>>,
+    pub watch: Weak<Watch<O>>,
     /// One that has departed stays until the next round of upkeep.
     pub ownerships: RefCell<FxHashMap<PartitionId, Rc<Ownership<O>>>>,
     pub arrivals: Cell<u32>,
@@ -132,6 +134,7 @@ impl<O: Operation> Store<O> {
             outlet: Rc::default(),
         };
         let store = Store(Rc::new(Inner {
+            watch: Watch::start(shared.site.clone()),
             shared: Rc::new(shared),
             loads,
             confirmations,

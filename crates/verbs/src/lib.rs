@@ -15,7 +15,7 @@ pub mod wire;
 pub use clock::ClockRegister;
 pub use greeting::{Greeting, Point, SUMMONS};
 pub use handshake::ConnectError;
-pub use link::{Cadence, Link, LinkLost, Read, Received, Traffic};
+pub use link::{Cadence, Link, LinkLost, Read, Received, Swap, Traffic};
 pub use login_delays::{LoginDelay, LoginDelays};
 pub use secrets::{Proof, Secrets, SecretsError, read_password};
 pub use versions::Versions;

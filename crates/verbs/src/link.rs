@@ -148,14 +148,8 @@ impl Link {
     }
 
     /// `expected` and `new` count as zero-extended to `length`. True if the swap was made.
-    pub fn cas(
-        &self,
-        address: u64,
-        length: u32,
-        expected: &[u8],
-        new: Bytes,
-    ) -> impl Future<Output = Result<bool, LinkLost>> + Unpin + use<> {
-        self.issue(Verb::Cas, address, length, expected, new).map(|answer| Ok(answer?.done))
+    pub fn cas(&self, address: u64, length: u32, expected: &[u8], new: Bytes) -> Swap {
+        Swap(self.issue(Verb::Cas, address, length, expected, new))
     }
 
     /// Fails every unanswered verb, and all later ones.
@@ -223,6 +217,18 @@ impl Future for Read {
     #[inline]
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         self.0.poll_unpin(context).map_ok(|answer| answer.bytes.keep(&answer.bytes))
+    }
+}
+
+/// The future of [`Link::cas`].
+pub struct Swap(Outstanding);
+
+impl Future for Swap {
+    type Output = Result<bool, LinkLost>;
+
+    #[inline]
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.0.poll_unpin(context).map_ok(|answer| answer.done)
     }
 }
 

@@ -129,7 +129,7 @@ impl Partition {
         for member in segment.members() {
             if self.site.space.reserve_shortfall(member).await > 0
                 && self.borrowed_log_segment() == Some(segment)
-                && !self.log.borrow().is_appending
+                && !self.log.borrow().has_unsaved_batch()
             {
                 hooks::probe("space: a log gave its segment back to the reserve");
                 return self.authority.close_run();

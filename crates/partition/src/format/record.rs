@@ -123,16 +123,8 @@ impl<'a> Head<'a> {
     }
 
     pub fn encode(&self, value: &[u8], place: Place, output: &mut BytesMut) {
-        self.encode_with(value, crc(value), place, output);
-    }
-
-    fn encode_with(&self, value: &[u8], value_check: u32, place: Place, output: &mut BytesMut) {
-        assert!(self.key.len() < 1 << KEY_LENGTH_BITS && value.len() < 1 << (32 - KEY_LENGTH_BITS));
         let start = output.len();
-        let kind = self.kind as u8 | (u8::from(self.is_hidden) * IS_HIDDEN);
-        output.put_u64_le(u64::from(self.flags()) << 56 | u64::from(kind) << 48);
-        output.put_u32_le((value.len() as u32) << KEY_LENGTH_BITS | self.key.len() as u32);
-        output.put_u32_le(value_check);
+        output.extend_from_slice(&self.header(value.len(), crc(value)));
         if let Some(deadline_ms) = self.deadline_ms {
             output.put_u64_le(deadline_ms);
         }
@@ -142,11 +134,26 @@ impl<'a> Head<'a> {
             output.put_u32_le(fragment.offset);
         }
         output.extend_from_slice(self.key);
-        let check = xxh3_64(&output[start + CHECK_BYTES..]);
-        relocate(&mut output[start..], Place(check), place);
+        seal(&mut output[start..], place);
         output.extend_from_slice(value);
         output.resize(start + self.record_length(value.len()), 0);
     }
+
+    /// With zeros for its check.
+    #[inline]
+    fn header(&self, value_length: usize, value_check: u32) -> [u8; HEADER_BYTES] {
+        assert!(self.key.len() < 1 << KEY_LENGTH_BITS && value_length < 1 << (32 - KEY_LENGTH_BITS));
+        let kind = self.kind as u8 | (u8::from(self.is_hidden) * IS_HIDDEN);
+        let first = u64::from(self.flags()) << 56 | u64::from(kind) << 48;
+        let second = u64::from(value_check) << 32 | (value_length << KEY_LENGTH_BITS | self.key.len()) as u64;
+        (u128::from(second) << 64 | u128::from(first)).to_le_bytes()
+    }
+}
+
+/// Fills in the check of a whole head.
+#[inline]
+fn seal(head: &mut [u8], place: Place) {
+    relocate(head, Place(xxh3_64(&head[CHECK_BYTES..])), place);
 }
 
 /// A record whose head is valid.
@@ -273,14 +280,18 @@ impl Marker {
         Marker { epoch, stamp: tenure_host::random(), unsaved_batches }
     }
 
+    #[inline]
+    pub fn to_bytes(self, place: Place) -> [u8; MARKER_BYTES] {
+        let (stamp, mut bytes) = (self.stamp.to_le_bytes(), [0; MARKER_BYTES]);
+        let head = Head { value_kind: self.unsaved_batches, ..Head::new(Kind::Marker, &stamp) };
+        bytes[..HEADER_BYTES].copy_from_slice(&head.header(0, self.epoch));
+        bytes[HEADER_BYTES..].copy_from_slice(&stamp);
+        seal(&mut bytes, place);
+        bytes
+    }
+
     pub fn encode(self, place: Place, output: &mut BytesMut) {
-        let stamp = self.stamp.to_le_bytes();
-        Head { value_kind: self.unsaved_batches, ..Head::new(Kind::Marker, &stamp) }.encode_with(
-            &[],
-            self.epoch,
-            place,
-            output,
-        );
+        output.extend_from_slice(&self.to_bytes(place));
     }
 }
 

@@ -8,21 +8,21 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use tenure_host::{Instant, hooks, latest_reading, now, sleep, spawn};
-use tenure_pool::Lane;
+use tenure_pool::{Lane, SECOND_CHOICE_AFTER};
 use tenure_verbs::Link;
 
 use super::Write;
 use super::encode::Encoded;
-use super::layout::{Step, lay_out};
-use super::overlap::{Follower, Overlap};
+use super::layout::lay_out;
+use super::overlap::Sent;
 use crate::authority::Authority;
 use crate::format::opening::FIRST_BATCH_AT;
 use crate::format::place::Segment;
 use crate::format::record::Marker;
 use crate::format::root::{Rank, Run};
-use crate::segments::{Cursor, Piece, RETRY_PAUSE, Written};
+use crate::segments::{Cursor, Piece, RETRY_PAUSE, Writing, Written};
 use crate::space::{Claimed, Purpose};
-use crate::{Error, Partition};
+use crate::{Error, Partition, Site};
 
 /// How long an unsent batch may wait for space, for a checkpoint or for its seats.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -48,6 +48,17 @@ impl Attempt {
             self.is_in_doubt = false;
         }
     }
+}
+
+impl Site {
+    /// S200: a batch that has been [sent](Partition::send_now) for this long is late, and must be left to [`Partition::append`].
+    pub fn lateness(&self) -> Duration {
+        SECOND_CHOICE_AFTER
+    }
+}
+
+pub(super) fn purpose_of(has_puts: bool) -> Purpose {
+    if has_puts || hooks::sabotaged("S10") { Purpose::Puts } else { Purpose::Relief }
 }
 
 impl Partition {
@@ -88,13 +99,7 @@ impl Partition {
         room_patience: Duration,
         committed: impl FnMut(&Write) -> bool,
     ) -> Result<(), Error> {
-        self.append_for(
-            if has_puts || hooks::sabotaged("S10") { Purpose::Puts } else { Purpose::Relief },
-            writes,
-            room_patience,
-            committed,
-        )
-        .await
+        self.append_for(purpose_of(has_puts), writes, room_patience, committed).await
     }
 
     pub(crate) async fn append_for(
@@ -123,41 +128,50 @@ impl Partition {
                 attempt.deadline = now() + PATIENCE;
             }
         };
+        assert!(
+            !attempt.is_in_doubt || matches!(saved, Ok(_) | Err(Error::InDoubt)),
+            "S3: a batch that an heir may find is not reported as refused"
+        );
+        self.end_append(purpose, writes, saved.as_ref().map(|(encoded, _linked)| encoded), committed);
+        saved.map(drop)
+    }
+
+    #[inline]
+    pub(super) fn end_append(
+        self: &Rc<Self>,
+        purpose: Purpose,
+        writes: &[Write],
+        saved: Result<&Encoded, &Error>,
+        committed: impl FnMut(&Write) -> bool,
+    ) {
         {
             let log = &mut *self.log.borrow_mut();
             (log.is_appending, log.was_quiet) = (false, false);
             log.spares.truncate(1);
         }
-        assert!(
-            !attempt.is_in_doubt || matches!(saved, Ok(_) | Err(Error::InDoubt)),
-            "S3: a batch that an heir may find is not reported as refused"
-        );
         if purpose == Purpose::Relief {
-            self.note_borrowing(writes, saved.as_ref().is_err_and(Error::is_lack_of_room));
+            self.note_borrowing(writes, saved.is_err_and(Error::is_lack_of_room));
         }
-        let (steps, encoded, _linked) = saved?;
+        let Ok(encoded) = saved else { return };
         let is_relief = purpose != Purpose::Puts
             && (purpose == Purpose::Relief || writes.iter().all(|write| write.value.is_none()));
-        self.publish(&steps, writes, encoded, is_relief, committed);
+        self.publish(writes, encoded, is_relief, committed);
         assert!(self.is_log_published(), "S4: what has become visible is exactly what is saved");
         self.fetch_spare_in_time();
-        Ok(())
     }
 
     /// `None` if the log has moved, and the batch must be laid out again.
-    async fn try_append<'a>(
+    async fn try_append(
         self: &Rc<Self>,
-        writes: &'a [Write],
+        writes: &[Write],
         attempt: &mut Attempt,
-    ) -> Result<Option<(Vec<Step<'a>>, Encoded, Vec<Claimed>)>, Error> {
+    ) -> Result<Option<(Encoded, Vec<Claimed>)>, Error> {
         let (segments, authority) = (self.segments(), &self.authority);
-        let follower = self.log.borrow_mut().overlap.as_mut().and_then(Overlap::next_follower);
-        if let Some(Follower { encoded, written }) = follower {
-            let (offset, listed) = (encoded.pieces[0].at.offset, self.log.borrow().listings.len());
-            assert_eq!(offset, self.log.borrow().end.offset as usize, "S30: all before it are saved");
-            let steps = lay_out(&segments.geometry, offset, listed, writes);
-            let is_saved = self.extend_run(&encoded, written.await, &mut Vec::new(), attempt)?;
-            return Ok(is_saved.then_some((steps, encoded, Vec::new())));
+        let sent = self.log.borrow_mut().overlap.sent.pop_front();
+        if let Some(Sent { encoded, writing }) = sent {
+            let written = writing.outcome(segments.pool.clone()).await;
+            let is_saved = self.extend_run(&encoded, written, &mut Vec::new(), attempt)?;
+            return Ok(is_saved.then_some((encoded, Vec::new())));
         }
         if !authority.may_send() {
             Box::pin(authority.await_sending(now() + PATIENCE)).await?;
@@ -194,7 +208,7 @@ impl Partition {
             return Box::pin(self.try_append(writes, attempt)).await;
         }
 
-        let bytes = self.buffer_for(&steps, needed).await;
+        let mut bytes = self.buffer_for(&steps, needed).await;
         let first = open.or(spare).expect("room was made");
         let links = match segments.links(first, Lane::Request).await {
             Ok(links) => links,
@@ -209,23 +223,39 @@ impl Partition {
         }
         let mut fresh: Vec<Claimed> = self.log.borrow_mut().spares.drain(..needed).collect();
         let opening = open.is_none().then(|| authority.opening());
-        let encoded = self.encode(&steps, writes, opening, fresh.iter().map(Claimed::cursor), bytes);
+        let encoded = self.encode(&steps, writes, opening, fresh.iter().map(Claimed::cursor), &mut bytes);
         let is_saved = match opening {
             None => {
                 fresh.iter_mut().for_each(Claimed::keep);
-                self.log.borrow_mut().overlap = Overlap::behind(&encoded, steps.len());
-                self.extend_run(&encoded, self.send(&encoded, &links).await, &mut fresh, attempt)?
+                if encoded.pieces.len() == 1 {
+                    self.log.borrow_mut().overlap.add(&encoded);
+                }
+                let written = self.send(&encoded, &links).outcome(segments.pool.clone()).await;
+                self.extend_run(&encoded, written, &mut fresh, attempt)?
             }
             Some(_) => Box::pin(self.open_run(&encoded, &links, &mut fresh, attempt)).await?,
         };
-        Ok(is_saved.then_some((steps, encoded, fresh)))
+        Ok(is_saved.then_some((encoded, fresh)))
     }
 
-    pub(super) fn send(&self, encoded: &Encoded, links: &[Link]) -> impl Future<Output = Written> + use<> {
+    #[inline]
+    pub(super) fn send(&self, encoded: &Encoded, links: &[Link]) -> Writing {
         // C12: a deposed owner that went on appending could outrun its heir's re-stamp for ever.
-        let written = self.segments().write(self.id, &encoded.pieces, links);
+        let writing = self.segments().start_writing(self.id, &encoded.pieces, links);
         self.authority.confirm(self.segments().pool.moment());
-        written
+        writing
+    }
+
+    /// For the oldest batch, once both copies have it. C7: not if a root has closed the run meanwhile, before this batch.
+    #[inline]
+    pub(super) fn counts_as_saved(&self, encoded: &Encoded) -> bool {
+        let counts = self.authority.has_open_run() || hooks::sabotaged("C7.believed");
+        if counts {
+            let log = &mut *self.log.borrow_mut();
+            self.authority.note_saved(encoded.end_in(log.end.run));
+            log.overlap.remove_oldest(encoded);
+        }
+        counts
     }
 
     /// Takes in what became of a batch that was sent to the open run. True if it is saved.
@@ -236,15 +266,10 @@ impl Partition {
         linked: &mut Vec<Claimed>,
         attempt: &mut Attempt,
     ) -> Result<bool, Error> {
-        let overlap = self.log.borrow_mut().overlap.take();
-        // C7: a root may have closed the run meanwhile, before this batch.
-        if written == Written::Saved && (self.open_cursor().is_some() || hooks::sabotaged("C7.believed")) {
-            self.authority.note_saved(encoded.end_in(self.log.borrow().end.run));
-            self.log.borrow_mut().overlap =
-                overlap.and_then(|overlap| overlap.without_first(encoded.records()));
+        if written == Written::Saved && self.counts_as_saved(encoded) {
             return Ok(true);
         }
-        if overlap.is_some_and(|overlap| overlap.batches > 1) {
+        if std::mem::take(&mut self.log.borrow_mut().overlap).batches > 1 {
             hooks::probe("log: followers failed with the batch ahead of them");
         }
         attempt.is_in_doubt |= written != Written::Refused && !hooks::sabotaged("S3.append");
@@ -275,7 +300,7 @@ impl Partition {
         fresh: &mut [Claimed],
         attempt: &mut Attempt,
     ) -> Result<bool, Error> {
-        let writing = self.send(encoded, links);
+        let writing = self.send(encoded, links).outcome(self.segments().pool.clone());
         hooks::probe("cut: a new run's first record was sent");
         let is_saved = hooks::sabotaged("C7.early") || writing.await == Written::Saved;
         // C13: a copy that has restarted since it answered may have been checked already.
@@ -394,7 +419,9 @@ impl Partition {
     /// For every moment that passes. An idle log, too, leaves a node that has restarted (C4) or is out of service (C27), and
     /// records that its last batch is saved, so that no heir copies that again (C6).
     pub(crate) fn tend_log(self: &Rc<Self>) {
-        let Some(cursor) = self.open_cursor().filter(|_| !self.log.borrow().is_appending) else { return };
+        let Some(cursor) = self.open_cursor().filter(|_| !self.log.borrow().has_unsaved_batch()) else {
+            return;
+        };
         if self.segments().has_restarted(cursor) && !hooks::sabotaged("C6.boot") {
             return self.authority.close_run();
         }
@@ -405,6 +432,9 @@ impl Partition {
             return self.authority.close_run();
         }
         let was_quiet = std::mem::replace(&mut self.log.borrow_mut().was_quiet, true);
+        if was_quiet {
+            self.log.borrow_mut().overlap.sent.shrink_to_fit();
+        }
         if !was_quiet || cursor.marker.unsaved_batches == 0 {
             return;
         }

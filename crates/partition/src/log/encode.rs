@@ -1,7 +1,7 @@
 //! Turning a batch into the bytes that append it, and making it visible once those are saved.
 
 use bytes::BytesMut;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use tenure_host::{hooks, next_turn};
 
 use super::layout::Step;
@@ -15,11 +15,15 @@ use crate::format::root::LogPosition;
 use crate::segments::{Cursor, Piece};
 
 pub(super) struct Encoded {
-    pub pieces: SmallVec<[Piece; 2]>,
-    /// One for each step.
-    pointers: Vec<Pointer>,
+    pub pieces: SmallVec<[Piece; 1]>,
+    /// For each piece: when its records should next be searched for expired keys.
+    reviews_at_ms: SmallVec<[u64; 2]>,
+    /// One for each record.
+    pointers: SmallVec<[Pointer; 4]>,
+    /// For each write: how many records it has.
+    fragments: SmallVec<[u32; 4]>,
     /// Of the batch's records in its last segment.
-    listings: Vec<Listing>,
+    listings: SmallVec<[Listing; 4]>,
     pub end: Cursor,
     opens_run: bool,
 }
@@ -62,89 +66,92 @@ impl Partition {
         writes: &[Write],
         opening: Option<Opening>,
         mut fresh: impl Iterator<Item = Cursor>,
-        mut bytes: BytesMut,
+        bytes: &mut BytesMut,
     ) -> Encoded {
         let (log, segment_bytes) = (self.log.borrow(), self.segments().geometry.segment_bytes);
-        let (mut at, mut slot, mut listed, mut earliest_deadline_ms) = match opening {
+        let (mut at, mut slot, mut listed, mut earlier_review_ms) = match opening {
             Some(opening) => {
                 let at = fresh.next().expect("room was made");
-                opening.encode(Place::new(self.id, at.segment, at.offset), &mut bytes);
+                opening.encode(Place::new(self.id, at.segment, at.offset), bytes);
                 (at, log.chain.open_slot().wrapping_add(1), &[][..], u64::MAX)
             }
             None => {
                 let review_at_ms = log.chain.links.back().expect("a chain has an open segment").review_at_ms;
-                let end = log.overlap.as_ref().map(|overlap| overlap.end).or(log.cursor);
+                let end = log.overlap.end.or(log.cursor);
                 (end.expect("the run is open"), log.chain.open_slot(), &log.listings[..], review_at_ms)
             }
         };
-        let (mut pieces, mut listings) = (SmallVec::new(), Vec::with_capacity(steps.len()));
-        let mut pointers = Vec::with_capacity(steps.len());
+        let (mut pieces, mut reviews_at_ms, mut review_at_ms) = (SmallVec::new(), SmallVec::new(), u64::MAX);
+        let (mut pointers, mut listings) = (SmallVec::with_capacity(steps.len()), SmallVec::new());
+        let mut fragments: SmallVec<[u32; 4]> = smallvec![0; writes.len()];
         for step in steps {
             if step.opens_segment {
                 let (next, offset) = (fresh.next().expect("room was made"), at.offset + bytes.len());
                 let footer = Footer {
                     next: next.segment,
-                    earliest_deadline_ms,
-                    listings: &[listed, &listings].concat(),
+                    earliest_deadline_ms: earlier_review_ms.min(review_at_ms),
+                    listings: &[listed, &listings[..]].concat(),
                 };
-                footer.encode(Place::new(self.id, at.segment, offset), offset, segment_bytes, &mut bytes);
+                footer.encode(Place::new(self.id, at.segment, offset), offset, segment_bytes, bytes);
                 pieces.push(Piece { at, bytes: bytes.split().freeze() });
+                reviews_at_ms.push(std::mem::replace(&mut review_at_ms, u64::MAX));
                 listings.clear();
-                (at, slot, listed, earliest_deadline_ms) = (next, slot.wrapping_add(1), &[], u64::MAX);
+                (at, slot, listed, earlier_review_ms) = (next, slot.wrapping_add(1), &[], u64::MAX);
             }
             let (write, offset) = (&writes[step.write], at.offset + bytes.len());
             let value = write.value.as_ref().map_or(&[][..], |value| &value.bytes[step.part.clone()]);
-            step.head.encode(value, Place::new(self.id, at.segment, offset), &mut bytes);
+            step.head.encode(value, Place::new(self.id, at.segment, offset), bytes);
             let pointer = Pointer::new(slot, offset, step.head.record_length(value.len()));
             listings.push(Listing::new(write.hash.filed, pointer, &step.head));
-            earliest_deadline_ms = earliest_deadline_ms.min(step.review_at_ms(writes));
+            review_at_ms = review_at_ms.min(step.review_at_ms(writes));
             pointers.push(pointer);
+            fragments[step.write] += 1;
         }
         // C6: a batch that opens a run is saved by the time that any root names that.
         let may_have_one_copy = opening.is_none() && at.segment.copies().len() > 1;
-        let ahead =
-            log.overlap.as_ref().filter(|_| !hooks::sabotaged("S30.count")).map_or(0, |it| it.batches);
+        let ahead = if hooks::sabotaged("S30.count") { 0 } else { log.overlap.batches };
         let unsaved_batches = if may_have_one_copy { ahead + 1 } else { 0 };
-        let end = at.advance(self.id, Marker::fresh(self.epoch(), unsaved_batches), &mut bytes);
-        pieces.push(Piece { at, bytes: bytes.freeze() });
-        Encoded { pieces, pointers, listings, end, opens_run: opening.is_some() }
+        let end = at.advance(self.id, Marker::fresh(self.epoch(), unsaved_batches), bytes);
+        pieces.push(Piece { at, bytes: bytes.split().freeze() });
+        reviews_at_ms.push(review_at_ms);
+        Encoded { pieces, reviews_at_ms, pointers, fragments, listings, end, opens_run: opening.is_some() }
     }
 
     /// S4: only now, with the batch saved, can a lookup see it.
     pub(super) fn publish(
         &self,
-        steps: &[Step<'_>],
         writes: &[Write],
-        encoded: Encoded,
+        encoded: &Encoded,
         is_relief: bool,
         mut committed: impl FnMut(&Write) -> bool,
     ) {
         let (log, index) = (&mut *self.log.borrow_mut(), &mut *self.index.borrow_mut());
-        let mut segments = encoded.pieces.iter().map(|piece| piece.at.segment);
-        let first = segments.next().expect("a batch has a piece");
+        assert!(
+            encoded.opens_run || log.cursor.is_some_and(|end| end.offset == encoded.pieces[0].at.offset),
+            "S30: all before it are saved"
+        );
         if encoded.opens_run {
             log.chain.open().run_end = Some(log.end.offset);
-            log.enter(first);
-            log.end.run = first.generation;
+            log.end.run = encoded.pieces[0].at.segment.generation;
         }
-        for step in steps {
-            if step.opens_segment {
-                log.enter(segments.next().expect("a piece for each segment"));
+        for (number, (piece, &review_at_ms)) in encoded.pieces.iter().zip(&encoded.reviews_at_ms).enumerate()
+        {
+            if number > 0 || encoded.opens_run {
+                log.enter(piece.at.segment);
             }
-            let review_at_ms = &mut log.chain.open().review_at_ms;
-            *review_at_ms = step.review_at_ms(writes).min(*review_at_ms);
+            let open = log.chain.open();
+            open.review_at_ms = open.review_at_ms.min(review_at_ms);
         }
         let mut pointers = &encoded.pointers[..];
-        for records in steps.chunk_by(|left, right| left.write == right.write) {
-            let write = &writes[records[0].write];
-            let pointers = pointers.split_off(..records.len()).expect("a pointer for each record");
+        for (write, &fragments) in writes.iter().zip(&encoded.fragments) {
+            let pointers = pointers.split_off(..fragments as usize).expect("a pointer for each record");
             index.tail.insert(write.hash, &write.key, write.value.is_none(), pointers, committed(write));
         }
         log.has_only_relief =
-            is_relief && !steps.is_empty() && (log.has_only_relief || log.listings.is_empty());
+            is_relief && !writes.is_empty() && (log.has_only_relief || log.listings.is_empty());
         log.listings.extend_from_slice(&encoded.listings);
         (log.cursor, log.end) = (Some(encoded.end), encoded.end_in(log.end.run));
-        log.records += steps.len();
+        log.records += encoded.records();
     }
 }
 

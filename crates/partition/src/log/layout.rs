@@ -2,12 +2,17 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use super::Write;
 use crate::expiry::review_at_ms;
 use crate::format::footer::Footer;
 use crate::format::header::HEADER_BYTES;
 use crate::format::record::{Fragment, Head, Kind};
 use crate::geometry::Geometry;
+
+/// Most batches have one write or two.
+pub(super) type Steps<'a> = SmallVec<[Step<'a>; 2]>;
 
 /// One record of a batch.
 pub(super) struct Step<'a> {
@@ -27,13 +32,14 @@ impl Step<'_> {
 }
 
 /// `offset` and `listed` describe the open segment.
+#[inline]
 pub(super) fn lay_out<'a>(
     geometry: &Geometry,
     mut offset: usize,
     mut listed: usize,
     writes: &'a [Write],
-) -> Vec<Step<'a>> {
-    let mut steps = Vec::with_capacity(writes.len());
+) -> Steps<'a> {
+    let mut steps = Steps::with_capacity(writes.len());
     let mut opens_segment = false;
     for (position, write) in writes.iter().enumerate() {
         let (whole, total) = match &write.value {

@@ -125,8 +125,9 @@ pub(crate) struct Log {
     spares: Vec<Claimed>,
     is_fetching_spare: bool,
     foresight: foresight::Foresight,
-    pub is_appending: bool,
-    overlap: Option<Overlap>,
+    /// A call of [`Partition::append`](crate::Partition::append) is under way.
+    is_appending: bool,
+    overlap: Overlap,
     /// Unanswered writes of a marker alone.
     pub markings: usize,
     /// Nothing has been appended since it was last tended.
@@ -136,6 +137,10 @@ pub(crate) struct Log {
 }
 
 impl Log {
+    pub fn has_unsaved_batch(&self) -> bool {
+        self.is_appending || self.overlap.batches > 0
+    }
+
     pub fn new(replay: &Replay, cursor: Option<Cursor>) -> Log {
         let listings = replay.open_listings();
         let is_relief = |listing: &Listing| listing.is_tombstone() || listing.tally() != Tally::Visible;
@@ -150,7 +155,7 @@ impl Log {
             is_fetching_spare: false,
             foresight: Default::default(),
             is_appending: false,
-            overlap: None,
+            overlap: Overlap::default(),
             markings: 0,
             was_quiet: false,
             batch_bytes: Default::default(),

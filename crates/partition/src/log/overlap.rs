@@ -1,67 +1,67 @@
-//! S30: sending a batch before those ahead of it are saved.
+//! Sending a batch on the spot (S200), perhaps before those ahead of it are saved (S30).
 //!
 //! A **follower** expects the marker that the batch before it leaves, and a connection's mutations apply in order (S1). So no copy
 //! has a batch without all before it. Its own marker tells an heir how many of them may have only one copy (C8).
 //!
-//! Outcomes are still taken one at a time, by [`Partition::append`]. A root that ends the run before a batch leaves out its
-//! followers too. So they are in doubt exactly while it is, and afterwards it is as if they had never been sent.
+//! Outcomes are still taken one at a time: by [`Partition::poll_saved`] while all goes well, and otherwise by [`Partition::append`].
+//! A root that ends the run before a batch leaves out its followers too. So they are in doubt exactly while it is, and afterwards it
+//! is as if they had never been sent.
 //!
 //! Only batches within one segment overlap. So a copy that breaks off between two segments has no whole batch that is unsaved.
 
 use std::collections::VecDeque;
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
 
-use bytes::BytesMut;
-use futures_util::future::LocalBoxFuture;
+use bytes::Bytes;
 use tenure_host::hooks;
 use tenure_pool::Lane;
 
 use super::Write;
+use super::append::purpose_of;
 use super::encode::{Encoded, records_length};
 use super::layout::lay_out;
 use crate::Partition;
 use crate::format::record::MARKER_BYTES;
-use crate::segments::{Cursor, Written};
+use crate::segments::{Cursor, Writing};
 
 /// Of one partition. Every lookup of a pending write searches them all.
 pub(super) const MOST_IN_FLIGHT: u8 = 8;
 
 /// The batches that have been sent to the open segment, and are not yet saved.
+#[derive(Default)]
 pub(super) struct Overlap {
     pub batches: u8,
     records: usize,
-    /// After the last.
-    pub end: Cursor,
-    /// Those whose appends have yet to begin, in order.
-    followers: VecDeque<Follower>,
+    /// After the last, if there are any.
+    pub end: Option<Cursor>,
+    /// In order, but without one that an append is waiting for.
+    pub sent: VecDeque<Sent>,
 }
 
-pub(super) struct Follower {
+/// Its piece no longer has its bytes.
+pub(super) struct Sent {
     pub encoded: Encoded,
-    pub written: LocalBoxFuture<'static, Written>,
+    pub writing: Writing,
 }
 
 impl Overlap {
-    /// For a batch that has been sent with no other in flight. `None` if none may follow it.
-    pub fn behind(first: &Encoded, records: usize) -> Option<Overlap> {
-        (first.pieces.len() == 1).then(|| Overlap {
-            batches: 1,
-            records,
-            end: first.end,
-            followers: VecDeque::new(),
-        })
+    #[inline]
+    pub fn add(&mut self, batch: &Encoded) {
+        (self.batches, self.records, self.end) =
+            (self.batches + 1, self.records + batch.records(), Some(batch.end));
     }
 
-    pub fn next_follower(&mut self) -> Option<Follower> {
-        self.followers.pop_front()
-    }
-
-    /// Once the first, of this many records, is saved.
-    pub fn without_first(self, records: usize) -> Option<Overlap> {
-        (self.batches > 1).then(|| Overlap {
-            batches: self.batches - 1,
-            records: self.records - records,
-            ..self
-        })
+    /// One that spans segments was never added, and has no followers.
+    #[inline]
+    pub fn remove_oldest(&mut self, batch: &Encoded) {
+        if self.batches > 1 {
+            (self.batches, self.records) = (self.batches - 1, self.records - batch.records());
+        } else {
+            (self.batches, self.records, self.end) = (0, 0, None);
+            // Rewinds the ring to the place that is in the processor's cache.
+            self.sent.clear();
+        }
     }
 }
 
@@ -69,7 +69,7 @@ impl Partition {
     /// How many a follower would go behind. Zero while the batch that is being appended is unsent, or cannot be followed.
     #[inline]
     pub fn batches_sent(&self) -> usize {
-        self.log.borrow().overlap.as_ref().map_or(0, |overlap| overlap.batches.into())
+        self.log.borrow().overlap.batches.into()
     }
 
     #[inline]
@@ -77,38 +77,67 @@ impl Partition {
         (1..MOST_IN_FLIGHT.into()).contains(&self.batches_sent())
     }
 
-    /// Sends a batch behind [the others](Self::batches_sent), unless it would have to wait for anything.
+    /// Sends a batch, behind [any others](Self::batches_sent), unless it would have to wait for anything.
     ///
-    /// Either way it must still be appended, as soon as those have been. If one of them fails instead, so has this batch:
-    /// after [`Error::InDoubt`] an heir may find it, and after any other error none can.
-    pub fn send_ahead(&self, has_puts: bool, writes: &[Write]) -> bool {
+    /// Either way its outcome must still be taken, as soon as theirs have been. If one of them fails instead, so has this batch:
+    /// after [`Error::InDoubt`](crate::Error::InDoubt) an heir may find it, and after any other error none can.
+    pub fn send_now(&self, has_puts: bool, writes: &[Write]) -> bool {
         let (segments, log) = (self.segments(), self.log.borrow());
-        let Some(&Overlap { end, records, .. }) = log.overlap.as_ref() else { return false };
+        let (Some(open), records) = (self.open_cursor(), log.overlap.records) else { return false };
+        let end = log.overlap.end.unwrap_or(open);
         let steps = lay_out(&segments.geometry, end.offset, log.listings.len() + records, writes);
-        drop(log);
         let has_room_for_puts = || {
             self.has_index_room(records + steps.len())
                 && !self.tail_is_at_limit()
                 && self.borrowed_log_segment().is_none()
         };
-        let may_follow = self.takes_follower()
+        let may_go = (!log.has_unsaved_batch() || self.takes_follower())
             && !steps.iter().any(|step| step.opens_segment)
             && self.authority.may_send()
-            && self.open_cursor().is_some_and(|cursor| !self.is_unfit(cursor))
+            && !self.is_unfit(open)
             && (!has_puts || has_room_for_puts());
-        let Some(links) = segments.live_links(end, Lane::Request).filter(|_| may_follow) else {
+        let Some(links) = may_go.then(|| segments.live_links(end, Lane::Request)).flatten() else {
             return false;
         };
+        if log.overlap.batches > 0 {
+            hooks::probe("log: a batch followed one in flight");
+        }
+        drop(log);
 
-        hooks::probe("log: a batch followed one in flight");
-        let bytes = BytesMut::with_capacity(records_length(&steps) + MARKER_BYTES);
-        let encoded = self.encode(&steps, writes, None, std::iter::empty(), bytes);
-        let written = Box::pin(self.send(&encoded, &links));
-        let mut log = self.log.borrow_mut();
-        let overlap = log.overlap.as_mut().expect("nothing has been awaited");
-        (overlap.batches, overlap.records, overlap.end) =
-            (overlap.batches + 1, records + steps.len(), encoded.end);
-        overlap.followers.push_back(Follower { encoded, written });
+        let bytes = &mut *self.site.scratch.borrow_mut();
+        bytes.reserve(records_length(&steps) + MARKER_BYTES);
+        let mut encoded = self.encode(&steps, writes, None, std::iter::empty(), bytes);
+        let writing = self.send(&encoded, &links);
+        encoded.pieces[0].bytes = Bytes::new();
+        let overlap = &mut self.log.borrow_mut().overlap;
+        overlap.add(&encoded);
+        overlap.sent.push_back(Sent { encoded, writing });
         true
+    }
+
+    /// Takes the outcome of the oldest batch that [has been sent](Self::send_now), as [`Self::append_as`] would, if both copies have
+    /// it. That must take any other outcome, which is told by false. Nothing here notices a copy that is late.
+    #[inline]
+    pub fn poll_saved(
+        self: &Rc<Self>,
+        context: &mut Context<'_>,
+        has_puts: bool,
+        writes: &[Write],
+        committed: impl FnMut(&Write) -> bool,
+    ) -> Poll<bool> {
+        let oldest = {
+            let log = &mut *self.log.borrow_mut();
+            assert!(!log.is_appending, "outcomes are taken one at a time");
+            if !ready!(log.overlap.sent[0].writing.poll_saved(context)) {
+                return Poll::Ready(false);
+            }
+            log.overlap.sent.pop_front().expect("it has just been polled")
+        };
+        if !self.counts_as_saved(&oldest.encoded) {
+            self.log.borrow_mut().overlap.sent.push_front(oldest);
+            return Poll::Ready(false);
+        }
+        self.end_append(purpose_of(has_puts), writes, Ok(&oldest.encoded), committed);
+        Poll::Ready(true)
     }
 }

@@ -12,7 +12,7 @@ use tenure_pool::Pool;
 
 use self::bad_copies::BadCopies;
 pub(crate) use self::read::Checked;
-pub(crate) use self::write::{Cursor, Piece, Written};
+pub(crate) use self::write::{Cursor, Piece, Writing, Written};
 use crate::background::Background;
 use crate::format::place::SegmentCopy;
 use crate::geometry::Geometry;

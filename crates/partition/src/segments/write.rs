@@ -1,13 +1,16 @@
 //! C6: a write is the same CAS to both copies, sent together, and only to the boots that they were claimed in.
 
-use std::pin::pin;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::task::{Context, Poll, ready};
 
 use bytes::{Bytes, BytesMut};
-use futures_util::future::{OptionFuture, join, try_join_all};
+use futures_util::FutureExt;
+use futures_util::future::try_join_all;
 use smallvec::SmallVec;
-use tenure_host::{hooks, now, timeout};
-use tenure_pool::{Lane, PartitionId, PoolError};
-use tenure_verbs::Link;
+use tenure_host::{hooks, timeout};
+use tenure_pool::{Choice, Lane, MemberId, Members, PartitionId, Pool, PoolError};
+use tenure_verbs::{Link, LinkLost, Swap};
 
 use super::Segments;
 use crate::format::place::{Place, Segment, SegmentCopy};
@@ -33,14 +36,12 @@ impl Cursor {
     pub fn advance(self, partition: PartitionId, marker: Marker, bytes: &mut BytesMut) -> Cursor {
         assert_ne!(marker.stamp, self.marker.stamp, "S2: a stamp never recurs");
         let next = Cursor { offset: self.offset + bytes.len(), marker, ..self };
-        marker.encode(Place::new(partition, next.segment, next.offset), bytes);
+        bytes.extend_from_slice(&next.marker_bytes(partition));
         next
     }
 
     pub fn marker_bytes(self, partition: PartitionId) -> [u8; MARKER_BYTES] {
-        let mut bytes = BytesMut::with_capacity(MARKER_BYTES);
-        self.marker.encode(Place::new(partition, self.segment, self.offset), &mut bytes);
-        bytes[..].try_into().expect("a marker has one size")
+        self.marker.to_bytes(Place::new(partition, self.segment, self.offset))
     }
 
     /// Whether one run can hold both.
@@ -69,6 +70,102 @@ pub(crate) enum Written {
     Disputed,
     /// A copy gave no answer, so nothing more may be written at this cursor (C7).
     Unanswered(PoolError),
+}
+
+/// Some pieces that are on their way. It is plain data, so a prompt write needs no timer and no allocation.
+pub(crate) struct Writing {
+    legs: [Option<Leg>; 2],
+    choice: Choice,
+    /// Not all of it was queued at once.
+    is_large: bool,
+}
+
+/// One copy's part.
+struct Leg {
+    member: MemberId,
+    /// The oldest that is unanswered.
+    awaited: Swap,
+    rest: Option<Box<Rest>>,
+    /// True if it has every piece.
+    answer: Option<Result<bool, LinkLost>>,
+}
+
+/// The pieces after the first.
+struct Rest {
+    link: Link,
+    sent: VecDeque<Swap>,
+    /// Each with its address, and the marker that it expects.
+    unsent: std::vec::IntoIter<(u64, [u8; MARKER_BYTES], Bytes)>,
+}
+
+fn swap(link: &Link, address: u64, marker: &[u8; MARKER_BYTES], bytes: Bytes) -> Swap {
+    link.cas(address, bytes.len() as u32, marker, bytes)
+}
+
+impl Rest {
+    fn send(&mut self, most: usize) {
+        let pieces = self.unsent.by_ref().take(most);
+        self.sent.extend(pieces.map(|(address, marker, bytes)| swap(&self.link, address, &marker, bytes)));
+    }
+
+    /// For when a piece has been answered.
+    fn next_awaited(&mut self) -> Option<Swap> {
+        self.send(1);
+        self.sent.pop_front()
+    }
+}
+
+impl Leg {
+    #[inline]
+    fn poll_answer(&mut self, context: &mut Context<'_>) -> Poll<Result<bool, LinkLost>> {
+        loop {
+            if let Some(answer) = self.answer {
+                return Poll::Ready(answer);
+            }
+            match ready!(self.awaited.poll_unpin(context)) {
+                Ok(true) if let Some(next) = self.rest.as_deref_mut().and_then(Rest::next_awaited) => {
+                    self.awaited = next
+                }
+                answer => self.answer = Some(answer.map(|is_made| is_made || hooks::sabotaged("S4.refused"))),
+            }
+        }
+    }
+}
+
+impl Writing {
+    /// For one piece. True once every copy has it. After false, [`Writing::outcome`] tells more.
+    #[inline]
+    pub fn poll_saved(&mut self, context: &mut Context<'_>) -> Poll<bool> {
+        for leg in self.legs.iter_mut().flatten() {
+            if ready!(leg.poll_answer(context)) != Ok(true) {
+                return Poll::Ready(false);
+            }
+        }
+        Poll::Ready(true)
+    }
+
+    /// Waits for every copy, unless one of them lags.
+    pub async fn outcome(mut self, pool: Pool) -> Written {
+        let members = Members::from_iter(self.legs.iter().flatten().map(|leg| leg.member));
+        let mut answering = poll_fn(|context| {
+            let answers = self.legs.iter_mut().flatten().map(|leg| leg.poll_answer(context));
+            if answers.filter(Poll::is_pending).count() == 0 { Poll::Ready(()) } else { Poll::Pending }
+        });
+        if let Err(lag) = pool.unless_one_lags_since(self.choice, &members, &mut answering).await {
+            // Its own bytes can make a member lag, and to write them elsewhere would take at least as long again.
+            if !self.is_large || timeout(self.choice.made_at.elapsed(), answering).await.is_none() {
+                return Written::Unanswered(lag);
+            }
+        }
+        let legs = || self.legs.iter().flatten();
+        match legs().filter(|leg| leg.answer == Some(Ok(false))).count() {
+            0 => legs()
+                .find_map(|leg| Some(pool.unreachable(leg.member, leg.answer?.err()?)))
+                .map_or(Written::Saved, Written::Unanswered),
+            refusals if refusals == legs().count() || hooks::sabotaged("C9") => Written::Refused,
+            _ => Written::Disputed,
+        }
+    }
 }
 
 impl Segments {
@@ -101,80 +198,57 @@ impl Segments {
         Ok(Box::pin(self.pool.unless_one_lags(&members, linking)).await??.into())
     }
 
-    /// Queues the first [`UNANSWERED_BYTES`] at once, and the rest as those are answered. The pieces lie on one pair,
-    /// and `links` are those of the first.
     pub fn write(
         &self,
         partition: PartitionId,
         pieces: &[Piece],
         links: &[Link],
     ) -> impl Future<Output = Written> + use<> {
-        let (members, length) =
-            (pieces[0].at.segment.members(), pieces.iter().map(|piece| piece.bytes.len()));
+        self.start_writing(partition, pieces, links).outcome(self.pool.clone())
+    }
+
+    /// Queues the first [`UNANSWERED_BYTES`] at once, and the rest as those are answered. The pieces lie on one pair,
+    /// and `links` are those of the first.
+    #[inline]
+    pub fn start_writing(&self, partition: PartitionId, pieces: &[Piece], links: &[Link]) -> Writing {
+        let (first, others) = pieces.split_first().expect("a write has a piece");
+        let copies = first.at.segment.copies();
         assert!(
-            links.len() == members.len() || hooks::sabotaged("C10.one"),
+            links.len() == copies.len() || hooks::sabotaged("C10.one"),
             "C6, C9, C10: a write goes to every copy"
         );
         let is_own = |(link, boot): (&Link, u128)| link.greeting().boot == boot;
         assert!(
-            links.iter().zip(pieces[0].at.boots).all(is_own) || hooks::sabotaged("C6.boot"),
+            links.iter().zip(first.at.boots).all(is_own) || hooks::sabotaged("C6.boot"),
             "C6: a write goes only to the boots that its segment was claimed in"
         );
-        self.counters.bytes_written.update(|total| total + length.sum::<usize>() as u64);
-        let pool = self.pool.clone();
-        let is_usual = pieces.len() == 1 || !hooks::provoke("log: send one piece at a time");
-        let at_once = if is_usual { (UNANSWERED_BYTES / self.geometry.segment_bytes).max(2) } else { 1 };
-        let markers =
-            SmallVec::<[_; 1]>::from_iter(pieces.iter().map(|piece| piece.at.marker_bytes(partition)));
-        let send = |link: &Link, (address, marker, bytes): (u64, [u8; MARKER_BYTES], Bytes)| {
-            link.cas(address, bytes.len() as u32, &marker, bytes)
-        };
-        let send_to = |(&member, link): (_, &Link)| {
-            let mut swaps = pieces.iter().zip(&markers).map(|(Piece { at, bytes }, &marker)| {
+        let length: usize = pieces.iter().map(|piece| piece.bytes.len()).sum();
+        self.counters.bytes_written.update(|total| total + length as u64);
+        let is_single = others.is_empty() || hooks::provoke("log: send one piece at a time");
+        let at_once = if is_single { 1 } else { (UNANSWERED_BYTES / self.geometry.segment_bytes).max(2) };
+        let marker = first.at.marker_bytes(partition);
+        let rest = |member, link: &Link| {
+            let unsent = Vec::from_iter(others.iter().map(|Piece { at, bytes }| {
                 let copy = at.segment.copy_on(member).expect("the pieces lie on one pair");
-                (self.address(copy, at.offset), marker, bytes.clone())
-            });
-            let first = swaps.by_ref().take(at_once);
-            let mut replies: SmallVec<[_; 1]> = first.map(|swap| send(link, swap)).collect();
-            let (mut later, link, pool) = (Vec::from_iter(swaps).into_iter(), link.clone(), pool.clone());
-            let count = pieces.len();
-            async move {
-                for number in 0..count {
-                    if !(&mut replies[number]).await.map_err(|lost| pool.unreachable(member, lost))? {
-                        return Ok(hooks::sabotaged("S4.refused"));
-                    }
-                    replies.extend(later.next().map(|swap| send(&link, swap)));
-                }
-                Ok::<_, PoolError>(true)
-            }
+                (self.address(copy, at.offset), at.marker_bytes(partition), bytes.clone())
+            }));
+            let mut rest = Rest { link: link.clone(), sent: VecDeque::new(), unsent: unsent.into_iter() };
+            rest.send(at_once - 1);
+            Box::new(rest)
         };
-        let copies = members.iter().zip(links).take(if hooks::sabotaged("C6.one") { 1 } else { 2 });
-        let mut copies = copies.map(send_to);
-        let answers = join(OptionFuture::from(copies.next()), OptionFuture::from(copies.next()));
-        let large_since = (pieces.len() > at_once).then(now);
-        async move {
-            let mut answers = pin!(answers);
-            let answers = match (pool.unless_one_lags(&members, &mut answers).await, large_since) {
-                (Ok(answers), _) => answers,
-                (Err(lag), None) => return Written::Unanswered(lag),
-                // Its own bytes can make a member lag, and to write them elsewhere would take at least as long again.
-                (Err(lag), Some(began)) => match Box::pin(timeout(began.elapsed(), answers)).await {
-                    Some(answers) => answers,
-                    None => return Written::Unanswered(lag),
-                },
-            };
-            let answers = <[_; 2]>::from(answers);
-            match answers.iter().flatten().filter(|answer| **answer == Ok(false)).count() {
-                0 => answers
-                    .into_iter()
-                    .flatten()
-                    .find_map(Result::err)
-                    .map_or(Written::Saved, Written::Unanswered),
-                refusals if refusals == answers.iter().flatten().count() || hooks::sabotaged("C9") => {
-                    Written::Refused
-                }
-                _ => Written::Disputed,
-            }
+        let leg = |number: usize| {
+            let (&copy, link) = copies.get(number).zip(links.get(number))?;
+            (number == 0 || !hooks::sabotaged("C6.one")).then(|| Leg {
+                member: copy.member,
+                awaited: swap(link, self.address(copy, first.at.offset), &marker, first.bytes.clone()),
+                rest: (!others.is_empty()).then(|| rest(copy.member, link)),
+                answer: None,
+            })
+        };
+        Writing {
+            legs: [leg(0), leg(1)],
+            choice: self.pool.choose(&first.at.segment.members()),
+            is_large: pieces.len() > at_once,
         }
     }
 }

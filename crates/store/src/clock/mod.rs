@@ -224,6 +224,11 @@ impl Clock {
         self.confirmation_came.until(move || self.confirmed.get() >= moment)
     }
 
+    /// Never resolves, but wakes whoever polled it last at the next confirmation.
+    pub(crate) fn news(&self) -> impl Future<Output = ()> {
+        self.confirmation_came.until(|| false)
+    }
+
     /// The time, with every pause until now counted.
     pub async fn confirmed_time(&self, patience: Duration) -> Result<Time, Error> {
         timeout(patience, self.confirmation(self.pool.moment())).await.ok_or(UNCONFIRMED)?;
@@ -237,12 +242,16 @@ impl Clock {
 
     /// Succeeds if deadlines that were set from `origin` until now are not too early.
     pub(crate) async fn confirm(&self, origin: Origin, patience: Duration) -> Result<(), Error> {
-        if hooks::sabotaged("S11.paused") {
-            return Ok(());
+        if !hooks::sabotaged("S11.paused") {
+            self.confirmed_time(patience).await?;
         }
-        let time = self.confirmed_time(patience).await?;
-        let then_ms = time.latest_ms.saturating_sub(origin.at.elapsed().as_millis() as u64);
-        if then_ms > origin.unix_ms.saturating_add(EARLINESS_MS) {
+        self.vouch_for(origin)
+    }
+
+    /// The same, for one who has seen the time confirmed since the last of those deadlines was set.
+    pub(crate) fn vouch_for(&self, origin: Origin) -> Result<(), Error> {
+        let then_ms = self.time().latest_ms.saturating_sub(origin.at.elapsed().as_millis() as u64);
+        if then_ms > origin.unix_ms.saturating_add(EARLINESS_MS) && !hooks::sabotaged("S11.paused") {
             hooks::probe("store: deadlines had been set by a time that was too early");
             return Err(UNCONFIRMED);
         }
