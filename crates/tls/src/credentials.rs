@@ -233,7 +233,7 @@ fn server_name(name: &str) -> io::Result<ServerName<'static>> {
     deprecated,
     reason = "ring lacks post-quantum key exchange, but the alternative adds a minute to every build"
 )]
-pub(crate) fn provider() -> Arc<CryptoProvider> {
+pub fn provider() -> Arc<CryptoProvider> {
     let mut provider = ring::default_provider();
     // Handshakes run on serving threads, and P-384, which would be chosen if it were there, costs several times as much.
     provider.kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];

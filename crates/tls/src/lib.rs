@@ -18,7 +18,7 @@ mod wire;
 use std::io;
 use std::rc::Rc;
 
-pub use credentials::{Identity, IdentityArgs, Trust, TrustArgs};
+pub use credentials::{Identity, IdentityArgs, Trust, TrustArgs, provider};
 pub use wire::Wire;
 
 /// Which of a process's connections use TLS. By default, none.

@@ -7,27 +7,24 @@ use std::io::Seek;
 use std::path::{self, Path, PathBuf};
 use std::sync::Mutex;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tempfile::SpooledTempFile;
 
-use crate::archive::{Reader, Writer};
 use crate::assembly::Assembly;
+use crate::backup_file::{Reader, Writer};
 use crate::cluster::Cluster;
 use crate::options::Options;
-use crate::pace::{Pace, Tally};
+use crate::pace::Pace;
 use crate::record::{Record, is_copied};
-use crate::snapshot::{Portion, Snapshot};
-use crate::workers::run_jobs;
+use crate::snapshot::{self, Portion};
 use crate::{spill, unnamed_file};
+use tenure_archive::run_jobs;
 
-const PORTION_KEYS: usize = 128;
 const ATTEMPTS: usize = 20;
 /// An owner keeps no snapshot for a second after it has run out of room, so the attempts must last longer.
 const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
-/// Well within the time that an owner keeps a snapshot which nobody reads.
-const KEEP_ALIVE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -71,30 +68,21 @@ pub(crate) fn save_partition(
     let unwritable = || format!("cannot write in {}", directory.display());
     for _ in 0..ATTEMPTS {
         let mut spool = Writer::new(spill::create_in(directory))?;
-        let (mut snapshot, mut tally) = (Snapshot::new(slot), Tally::default());
         let mut large = Assembly::new(directory);
         let mut save = |mut records: Vec<Record>| {
             records.retain(|record| is_copied(&record.key));
             spool.write(&records).with_context(unwritable)
         };
-        while let Some(Portion { mut records, pages }) = snapshot.next_portion(cluster, PORTION_KEYS)? {
-            pace.charge_pieces(pages.iter().map(|(_, page)| page.len()).sum(), &mut tally);
-            let due = pace.charge(&records, &mut tally);
+        let is_whole = snapshot::read(cluster, slot, pace, |Portion { mut records, pages }, _| {
             large.take(&mut records, &pages).with_context(unwritable)?;
-            save(records)?;
-            while !snapshot.is_finished() && due > Instant::now() + KEEP_ALIVE {
-                sleep(KEEP_ALIVE);
-                snapshot.next_portion(cluster, 0)?;
-            }
-            sleep(due.saturating_duration_since(Instant::now()));
-            if snapshot.is_finished() {
-                large.finish()?.try_for_each(|record| save(vec![record?]))?;
-                let mut whole = spool.finish().with_context(unwritable)?;
-                whole.rewind()?;
-                return Reader::new(whole);
-            }
+            save(records).map(|()| true)
+        })?;
+        if is_whole {
+            large.finish()?.try_for_each(|record| save(vec![record?]))?;
+            let mut whole = spool.finish().with_context(unwritable)?;
+            whole.rewind()?;
+            return Reader::new(whole);
         }
-        pace.retract(tally);
         sleep(PAUSE_BETWEEN_ATTEMPTS);
     }
     bail!(

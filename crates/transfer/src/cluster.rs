@@ -7,13 +7,15 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use tenure_archive::Source;
 use tenure_resp::{SLOT_COUNT, Value};
 
 use crate::connection::{Connection, Denied, Endpoint, printable};
 use crate::permit::Permit;
 use crate::record::is_data;
 use crate::slot_map::SlotMap;
-use crate::writing::Sender;
+use crate::writing::{Bar, Sender};
 
 /// How long one batch is retried. Owners keep receipts for twice as long.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
@@ -21,11 +23,13 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const RETRIED_ERRORS: [&[u8]; 5] = [b"MOVED", b"TRYAGAIN", b"CLUSTERDOWN", b"LOADING", b"UNKNOWN"];
 const MAP_PERIOD: Duration = Duration::from_secs(1);
 const PEEKS_AT_ONCE: usize = 64;
+const PEEK_KEYS: &str = "16";
+const LISTED_KEYS: &str = "512";
 
 struct Peek {
     last_slot: u16,
     next_hash: Option<u32>,
-    found_keys: bool,
+    keys: Vec<Bytes>,
 }
 
 pub(crate) struct Cluster {
@@ -40,6 +44,7 @@ pub(crate) struct Cluster {
     refreshes: usize,
     pub sender: Sender,
     pub permit: Permit,
+    pub bar: Option<Arc<dyn Bar>>,
 }
 
 /// A client of the same cluster, with connections of its own.
@@ -54,6 +59,7 @@ impl Clone for Cluster {
             refreshes: 0,
             sender: Sender::default(),
             permit: self.permit.clone(),
+            bar: self.bar.clone(),
         }
     }
 }
@@ -74,6 +80,7 @@ impl Cluster {
             refreshes: 0,
             sender: Sender::default(),
             permit: Permit::default(),
+            bar: None,
         };
         let mut watcher = cluster.clone();
         thread::spawn(move || {
@@ -87,7 +94,13 @@ impl Cluster {
         Ok(cluster)
     }
 
-    fn map(&self) -> MutexGuard<'_, Arc<SlotMap>> {
+    /// What an archive knows it by.
+    pub fn source(&mut self) -> Result<Source> {
+        let pool = self.pool.clone().context("the cluster runs an earlier release; upgrade it first")?;
+        Ok(Source { pool, generation: self.generation, partitions: self.partitions()?.len() as u16 })
+    }
+
+    pub fn map(&self) -> MutexGuard<'_, Arc<SlotMap>> {
         self.map.lock().expect("no thread panics with it")
     }
 
@@ -124,7 +137,7 @@ impl Cluster {
     /// The first slot of each partition, in an order that spreads neighbours in the list over the nodes.
     pub fn partitions(&mut self) -> Result<Vec<u16>> {
         // Partitions are equal runs of slots.
-        let width = self.peek(&[(0, 0)])?[0].last_slot + 1;
+        let width = self.peek(&[(0, 0)], PEEK_KEYS)?[0].last_slot + 1;
         Ok((0..SLOT_COUNT).map(|slot| slot.reverse_bits() >> 2).filter(|slot| slot % width == 0).collect())
     }
 
@@ -133,8 +146,9 @@ impl Cluster {
         let mut unseen = Vec::from_iter(self.partitions()?.into_iter().map(|slot| (slot, 0)));
         while !unseen.is_empty() {
             let asked = unseen.split_off(unseen.len().saturating_sub(PEEKS_AT_ONCE));
-            for (&(slot, _), peek) in asked.iter().zip(self.peek(&asked)?) {
-                if peek.found_keys {
+            for (&(slot, _), peek) in asked.iter().zip(self.peek(&asked, PEEK_KEYS)?) {
+                // `FLUSHALL` leaves the catalog.
+                if peek.keys.iter().any(|key| is_data(key)) {
                     return Ok(true);
                 }
                 unseen.extend(peek.next_hash.map(|hash| (slot, hash)));
@@ -143,20 +157,30 @@ impl Cluster {
         Ok(false)
     }
 
-    /// One short page from each slot's partition and hash.
-    fn peek(&mut self, places: &[(u16, u32)]) -> Result<Vec<Peek>> {
+    /// Visits every stored key of the slot's partition that is there throughout.
+    pub fn list(&mut self, slot: u16, mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let mut next_hash = Some(0);
+        while let Some(hash) = next_hash {
+            let page = self.peek(&[(slot, hash)], LISTED_KEYS)?.remove(0);
+            page.keys.iter().try_for_each(|key| visit(key))?;
+            next_hash = page.next_hash;
+        }
+        Ok(())
+    }
+
+    /// One page from each slot's partition and hash.
+    fn peek(&mut self, places: &[(u16, u32)], count: &str) -> Result<Vec<Peek>> {
         let slots = Vec::from_iter(places.iter().map(|&(slot, _)| slot));
         let replies = self.pipeline(&slots, |index, connection| {
             let (slot, hash) = places[index];
-            connection.queue(&["TENURE.SCAN", &slot.to_string(), &hash.to_string(), "16"]);
+            connection.queue(&["TENURE.SCAN", &slot.to_string(), &hash.to_string(), count]);
         })?;
         let peek = |reply: &Value| match (reply, reply.as_array()) {
             (_, Some([Value::Integer(last_slot @ 0..16_384), Value::Integer(next), Value::Array(keys)])) => {
                 Ok(Peek {
                     last_slot: *last_slot as u16,
                     next_hash: (*next).try_into().ok(),
-                    // `FLUSHALL` leaves the catalog.
-                    found_keys: keys.iter().filter_map(Value::as_bytes).any(|key| is_data(key)),
+                    keys: keys.iter().filter_map(Value::as_bytes).cloned().collect(),
                 })
             }
             (Value::Error(text), _) => bail!("cannot list the cluster's keys: {}", printable(text)),
@@ -221,7 +245,7 @@ impl Cluster {
                         open_tries[index] -= 1;
                     }
                     match reply {
-                        Value::Error(text) if RETRIED_ERRORS.iter().any(|code| text.starts_with(code)) => {
+                        Value::Error(text) if is_passing(&text) => {
                             outcome = Err(anyhow!("{node} answered: {}", printable(&text)));
                         }
                         reply => replies[index] = Some(reply),
@@ -259,17 +283,29 @@ impl Cluster {
         }
     }
 
+    /// For a caller that does its own routing.
+    pub fn connect(&self, node: &str) -> Result<Connection> {
+        connect(&self.seed.at(node), &self.pool)
+    }
+
     fn using<T>(&mut self, node: &str, action: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
         let connection = match self.connections.entry(node.to_owned()) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let mut connection = Connection::open(&self.seed.at(node))?;
-                ensure!(pool_of(&mut connection)? == self.pool, "{node} now belongs to another cluster");
-                entry.insert(connection)
-            }
+            Entry::Vacant(entry) => entry.insert(connect(&self.seed.at(node), &self.pool)?),
         };
         action(connection).inspect_err(|_| _ = self.connections.remove(node))
     }
+}
+
+fn connect(node: &Endpoint, pool: &Option<String>) -> Result<Connection> {
+    let mut connection = Connection::open(node)?;
+    ensure!(pool_of(&mut connection)? == *pool, "{} now belongs to another cluster", node.address);
+    Ok(connection)
+}
+
+/// Whether the same request may succeed later, or at another node.
+pub(crate) fn is_passing(refusal: &[u8]) -> bool {
+    RETRIED_ERRORS.iter().any(|code| refusal.starts_with(code))
 }
 
 pub(crate) fn is_tenure(connection: &mut Connection) -> Result<bool> {

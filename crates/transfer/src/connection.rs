@@ -52,6 +52,16 @@ impl fmt::Display for Denied {
     }
 }
 
+/// With the node's address.
+#[derive(Debug)]
+pub(crate) struct WrongPassword(String);
+
+impl fmt::Display for WrongPassword {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} refused the password", self.0)
+    }
+}
+
 /// After an error, a connection is out of step and must be dropped.
 pub(crate) struct Connection {
     address: String,
@@ -79,7 +89,7 @@ impl Connection {
             connection.queue(&login.collect::<Vec<_>>());
             // The reply is not shown: a server that does not know AUTH would quote the password.
             if let Value::Error(_) = connection.receive()? {
-                bail!("{} refused the password", endpoint.address);
+                bail!(WrongPassword(endpoint.address.clone()));
             }
         }
         Ok(connection)

@@ -17,7 +17,7 @@ use crate::node::Node;
 use crate::pace::Batcher;
 use crate::record::Omission;
 use crate::source::{Batch, Source};
-use crate::workers::run_jobs;
+use tenure_archive::run_jobs;
 
 /// A clone has connections of its own.
 #[derive(Clone)]

@@ -18,7 +18,7 @@ use crate::follow::lock;
 use crate::libraries::{LIST, Shelf};
 use crate::pace::Pace;
 use crate::parts;
-use crate::record::{Omission, Record};
+use crate::record::{Omission, Record, quoted};
 use crate::writing::{Runs, change_catalog, write};
 
 /// Connects to the cluster, which must be empty unless it `may_hold_keys`. `source_pool`: if the source is Tenure too.
@@ -51,7 +51,7 @@ pub(crate) fn delete(cluster: &mut Cluster, keys: &[Bytes]) -> Result<()> {
     })?;
     for (key, reply) in keys.iter().zip(replies) {
         match reply {
-            Value::Status(_) => {}
+            Value::Status(_) | Value::Null => {}
             // Such a key was never written.
             Value::Error(text) if printable(&text).contains("is larger than the limit") => {}
             Value::Error(text) => bail!("cannot delete \"{}\": {}", key.escape_ascii(), printable(&text)),
@@ -186,10 +186,7 @@ impl Loader {
     }
 
     pub fn name(&self, Omission { key, reason }: &Omission) -> Result<()> {
-        let (database, name) = Database::of(key);
-        let place =
-            if database == Database::MAIN { String::new() } else { format!(" in db{}", database.number()) };
-        self.name_keys(&format!("\"{}\"{place}", name.escape_ascii()), reason)
+        self.name_keys(&quoted(key), reason)
     }
 
     /// Names what is left out on standard output, a line each.

@@ -18,7 +18,7 @@ use crate::options::Options;
 use crate::pace::{Batcher, Pace};
 use crate::source::Source;
 use crate::standby::Standby;
-use crate::workers::run_jobs_on;
+use tenure_archive::run_jobs_on;
 
 #[derive(clap::Args)]
 pub struct Args {

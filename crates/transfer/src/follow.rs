@@ -21,7 +21,7 @@ use crate::copier::{Copier, Remarks};
 use crate::destination::{Loader, delete};
 use crate::listing::{Job, Place, jobs_of};
 use crate::source::Source;
-use crate::workers::run_jobs_on;
+use tenure_archive::run_jobs_on;
 
 /// Bounds what the checks after each round cost the source.
 const SHORTEST_ROUND: Duration = Duration::from_millis(100);

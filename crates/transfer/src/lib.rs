@@ -1,11 +1,12 @@
-//! `tenure backup`, `tenure restore`, `tenure import` and `tenure export`.
+//! `tenure backup`, `restore`, `import`, `export`, `archive` and `rewind`.
 //!
 //! All are ordinary cluster clients, so they work on a live cluster, through moves and crashes, and can
 //! break none of its rules. Several threads each pipeline one small batch at a time, under one shared rate.
 
-mod archive;
+pub mod archive;
 mod assembly;
 pub mod backup;
+mod backup_file;
 mod catalog;
 mod changes;
 mod cluster;
@@ -22,6 +23,7 @@ mod fuse;
 pub mod import;
 mod libraries;
 mod listing;
+mod log_page;
 mod node;
 mod options;
 mod pace;
@@ -30,6 +32,7 @@ mod permit;
 mod ranges;
 mod record;
 pub mod restore;
+pub mod rewind;
 mod slot_map;
 mod snapshot;
 mod source;
@@ -38,5 +41,4 @@ mod spill;
 mod standby;
 mod unnamed_file;
 mod wholeness;
-mod workers;
 mod writing;

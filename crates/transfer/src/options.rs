@@ -12,7 +12,7 @@ use crate::connection::{Connection, Endpoint};
 pub(crate) struct Options {
     /// Any compute nodes of the Tenure cluster, of which one must answer
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', default_value = "127.0.0.1:7000")]
-    cluster: Vec<String>,
+    pub cluster: Vec<String>,
     /// A file whose first line is the cluster's client password
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,

@@ -22,6 +22,14 @@ pub(crate) fn is_copied(key: &[u8]) -> bool {
     is_data(key) || key == Database::catalog_key()
 }
 
+/// A stored key, as its client knows it, and safe to print.
+pub(crate) fn quoted(key: &[u8]) -> String {
+    let (database, name) = Database::of(key);
+    let place =
+        if database == Database::MAIN { String::new() } else { format!(" in db{}", database.number()) };
+    format!("\"{}\"{place}", name.escape_ascii())
+}
+
 pub(crate) fn count_keys(records: &[Record]) -> u64 {
     records.iter().filter(|record| is_data(&record.key)).count() as u64
 }

@@ -7,13 +7,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use indicatif::HumanCount;
 
-use crate::archive::Reader;
+use crate::backup_file::Reader;
 use crate::catalog::Catalog;
 use crate::destination::{Existing, Loader, open_destination};
 use crate::options::Options;
 use crate::pace::{Pace, progress_bar};
 use crate::record::count_keys;
-use crate::workers::run_jobs;
+use tenure_archive::run_jobs;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -2,6 +2,8 @@
 
 use std::cell::Cell;
 use std::hash::{BuildHasher, RandomState};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
@@ -10,7 +12,12 @@ use tenure_resp::Value;
 
 use crate::cluster::Cluster;
 use crate::connection::printable;
+use crate::pace::{Pace, Tally};
 use crate::record::Record;
+
+const PORTION_KEYS: usize = 128;
+/// Well within the time that an owner keeps a snapshot which nobody reads.
+const KEEP_ALIVE: Duration = Duration::from_secs(5);
 
 /// Some of the partition, in no useful order.
 #[derive(Default)]
@@ -20,7 +27,34 @@ pub(crate) struct Portion {
     pub pages: Vec<(PageId, Bytes)>,
 }
 
-pub(crate) struct Snapshot {
+/// Gives `take` each portion, and whether it is the last. False if the owner lost the snapshot, or `take` returned false.
+pub(crate) fn read(
+    cluster: &mut Cluster,
+    slot: u16,
+    pace: &Pace,
+    mut take: impl FnMut(Portion, bool) -> Result<bool>,
+) -> Result<bool> {
+    let (mut snapshot, mut tally) = (Snapshot::new(slot), Tally::default());
+    while let Some(portion) = snapshot.next_portion(cluster, PORTION_KEYS)? {
+        pace.charge_pieces(portion.pages.iter().map(|(_, page)| page.len()).sum(), &mut tally);
+        let due = pace.charge(&portion.records, &mut tally);
+        if !take(portion, snapshot.is_finished())? {
+            break;
+        }
+        while !snapshot.is_finished() && due > Instant::now() + KEEP_ALIVE {
+            sleep(KEEP_ALIVE);
+            snapshot.next_portion(cluster, 0)?;
+        }
+        sleep(due.saturating_duration_since(Instant::now()));
+        if snapshot.is_finished() {
+            return Ok(true);
+        }
+    }
+    pace.retract(tally);
+    Ok(false)
+}
+
+struct Snapshot {
     slot: u16,
     id: Cell<u64>,
     /// `None` after the last portion.
@@ -29,16 +63,16 @@ pub(crate) struct Snapshot {
 
 impl Snapshot {
     /// Its instant comes with the first portion.
-    pub fn new(slot: u16) -> Snapshot {
+    fn new(slot: u16) -> Snapshot {
         Snapshot { slot, id: Cell::new(0), cursor: Some(0) }
     }
 
-    pub fn is_finished(&self) -> bool {
+    fn is_finished(&self) -> bool {
         self.cursor.is_none()
     }
 
     /// About `count` keys, or `None` from when the owner has lost the snapshot.
-    pub fn next_portion(&mut self, cluster: &mut Cluster, count: usize) -> Result<Option<Portion>> {
+    fn next_portion(&mut self, cluster: &mut Cluster, count: usize) -> Result<Option<Portion>> {
         let (slot, cursor) = (self.slot, self.cursor.expect("it is not finished"));
         let mut replies = cluster.pipeline(&[slot], |_, connection| {
             // A first request that was given up on may still run, and must not replace the snapshot of its retry.

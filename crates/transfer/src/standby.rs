@@ -20,7 +20,7 @@ use crate::feeds::Feeds;
 use crate::follow::{CutOver, REPORT_PAUSE, STILLNESS, lock};
 use crate::node::Node;
 use crate::permit::Permit;
-use crate::workers::run_jobs_on;
+use tenure_archive::run_jobs_on;
 
 const POLLING_PAUSE: Duration = Duration::from_millis(100);
 const ROUND_PAUSE: Duration = Duration::from_millis(5);

@@ -23,6 +23,11 @@ const MOST_KEYS_AT_ONCE: usize = 512;
 const UNKNOWN_OPTION: [&[u8]; 3] =
     [b"ERR Unknown option", b"ERR syntax error", b"ERR settings cannot be changed"];
 
+/// Keeps some keys from being written. It is asked once their versions are fixed, so its answer holds for the write.
+pub(crate) trait Bar: Send + Sync {
+    fn bars(&self, cluster: &mut Cluster, keys: &[&Bytes]) -> Result<Vec<bool>>;
+}
+
 /// One job, which has all the answers to a pipeline before it sends the next.
 pub(crate) struct Sender {
     id: u64,
@@ -54,7 +59,8 @@ pub(crate) enum Runs {
     AtLeastOnce,
 }
 
-/// Runs `command(index, is_repeat)`, with the version added, for each key. Returns the replies in order.
+/// Runs `command(index, is_repeat)`, with the version added, for each key. Returns the replies in order, and null for
+/// a key that is barred.
 pub(crate) fn write<'a>(
     cluster: &mut Cluster,
     keys: &[&Bytes],
@@ -72,9 +78,14 @@ pub(crate) fn write<'a>(
         let answers = cluster.pipeline(&slots_of(&asked), |place, connection| {
             connection.queue(&[b"TENURE.VERSION", &keys[asked[place]][..]])
         })?;
+        let barred = match cluster.bar.clone() {
+            Some(bar) => bar.bars(cluster, &Vec::from_iter(asked.iter().map(|&index| keys[index])))?,
+            None => vec![false; asked.len()],
+        };
         let (mut sent, mut versions) = (Vec::new(), Vec::new());
-        for (index, answer) in asked.into_iter().zip(answers) {
+        for ((index, answer), is_barred) in asked.into_iter().zip(answers).zip(barred) {
             match answer {
+                _ if is_barred => {}
                 Value::Bulk(version) => {
                     sent.push(index);
                     versions.push(version);

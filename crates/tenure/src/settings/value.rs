@@ -44,12 +44,19 @@ pub fn is_on(value: &OsStr) -> Result<bool> {
 pub fn tidy(flag: &Arg, value: &OsStr) -> Result<OsString> {
     let is_path =
         matches!(flag.get_value_hint(), ValueHint::AnyPath | ValueHint::FilePath | ValueHint::DirPath);
+    let is_named = |name| flag.get_value_names().is_some_and(|names| names[0] == name);
+    if is_named("GLOB") {
+        return insist_on_bare(value);
+    }
     let Some(text) = value.to_str() else {
         let is_plain = !value.as_encoded_bytes().iter().any(u8::is_ascii_control);
         ensure!(is_path && is_plain, "it is not UTF-8 text");
         return Ok(value.into());
     };
-    if is_path {
+    if is_named("URL") && text.contains(":/") {
+        return insist_on_plain(unquote(text)).map(Into::into);
+    }
+    if is_path || is_named("URL") {
         return tidy_path(flag, text).map(Into::into);
     }
     ensure!(
@@ -64,6 +71,17 @@ pub fn tidy(flag: &Arg, value: &OsStr) -> Result<OsString> {
     }
     let items = unquote(text).split(',').map(unquote).filter(|item| !item.is_empty());
     Ok(items.map(insist_on_plain).collect::<Result<Vec<_>>>()?.join(",").into())
+}
+
+/// A key may have any bytes, so a mended pattern would match other keys.
+fn insist_on_bare(pattern: &OsStr) -> Result<OsString> {
+    let text = pattern.to_string_lossy();
+    ensure!(
+        unquote(&text) == text,
+        "{text:?} is in quotation marks, or has a space or an invisible character at an end. If that is part of the keys, \
+         put it in square brackets"
+    );
+    Ok(pattern.into())
 }
 
 fn insist_on_plain(text: &str) -> Result<&str> {

@@ -57,6 +57,10 @@ pub enum Subcommand {
     Import(tenure_transfer::import::Args),
     /// Copy a live cluster into Redis, Valkey or another Tenure
     Export(tenure_transfer::export::Args),
+    /// Keep a live cluster's history in a bucket or a folder
+    Archive(tenure_transfer::archive::Args),
+    /// Put chosen keys back as they were at a second of that history
+    Rewind(tenure_transfer::rewind::Args),
 }
 
 impl Subcommand {
@@ -89,6 +93,8 @@ impl Subcommand {
             Subcommand::Restore(args) => tenure_transfer::restore::run(args)?,
             Subcommand::Import(args) => tenure_transfer::import::run(args)?,
             Subcommand::Export(args) => tenure_transfer::export::run(args)?,
+            Subcommand::Archive(args) => tenure_transfer::archive::run(args)?,
+            Subcommand::Rewind(args) => tenure_transfer::rewind::run(args)?,
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -4,7 +4,7 @@ use std::thread;
 use anyhow::Result;
 
 /// Runs every job on one of `count` threads, each with its own copy of `state`. The first error stops them.
-pub(crate) fn run_jobs<Job, State: Clone + Send>(
+pub fn run_jobs<Job, State: Clone + Send>(
     count: u16,
     state: &State,
     jobs: impl Iterator<Item = Result<Job>> + Send,
@@ -14,7 +14,7 @@ pub(crate) fn run_jobs<Job, State: Clone + Send>(
 }
 
 /// The same with a thread for each of `states`, which outlive the jobs.
-pub(crate) fn run_jobs_on<Job, State: Send>(
+pub fn run_jobs_on<Job, State: Send>(
     states: &mut [State],
     jobs: impl Iterator<Item = Result<Job>> + Send,
     work: impl Fn(&mut State, Job) -> Result<()> + Sync,

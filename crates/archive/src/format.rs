@@ -1,0 +1,120 @@
+//! The archive's small objects. Each is `"TENUREAR" | version: u32 | its fields, in postcard | CRC-64/NVME of all that`.
+//!
+//! The order of fields and variants, here and in [`crate::pack`], is the stored format.
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use crc_fast::CrcAlgorithm;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Coverage, Second};
+
+const MAGIC: &[u8; 8] = b"TENUREAR";
+const VERSION: u32 = 1;
+
+/// Written once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    /// Random. Every commit repeats it.
+    pub id: u64,
+    pub pool: String,
+    pub generation: u64,
+    pub partitions: u16,
+}
+
+/// About a second of the history. The archive is a chain of these.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    pub(crate) archive: u64,
+    pub number: u64,
+    /// H9: earlier ones may have been deleted.
+    pub first: u64,
+    pub keep_seconds: u64,
+    pub coverage: Coverage,
+    /// How many there have been.
+    pub all_gaps: u64,
+    /// The last commit that has every partition's place.
+    pub(crate) whole_at: u64,
+    /// No base so far is for a later second than this, and none that is in use began before `replay_from`.
+    pub(crate) newest_base: Second,
+    pub(crate) replay_from: u64,
+    pub(crate) packs: Vec<Pack>,
+    /// Those that have changed, with their partitions. They are in the first pack.
+    pub(crate) places: Option<Extent>,
+    /// Those that are whole with this commit.
+    pub(crate) bases: Vec<(u16, Base)>,
+    /// Each partition whose stretch has ended, and the last second that the stretch covers.
+    pub(crate) gaps: Vec<(u16, Second)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Pack {
+    /// Random, since several archivers may make packs for one commit.
+    pub id: u64,
+    pub index: Extent,
+    /// The least and greatest of its batches. `None` if it has portions of bases instead.
+    pub seconds: Option<(Second, Second)>,
+}
+
+/// One zstd frame in a pack.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub offset: u64,
+    pub length: u64,
+    pub plain_length: u64,
+    /// Of the frame.
+    pub checksum: u64,
+}
+
+/// How far the archive has come in one partition.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Place {
+    /// Empty if the stretch has yet to begin.
+    pub cursor: Vec<u8>,
+    /// The number of gaps so far. Within one stretch no batch is missing.
+    pub stretch: u32,
+    /// H6: no batch so far has a greater second, and no later one will have a smaller.
+    pub(crate) floor: Second,
+    /// The last batch had no time, so it may belong to any second from the floor on.
+    pub(crate) is_untimed: bool,
+    /// While this stretch has no base: the last second that an earlier one covers.
+    pub(crate) lost_after: Option<Second>,
+    /// The newest, perhaps of an earlier stretch.
+    pub(crate) base: Option<Base>,
+}
+
+/// A partition at one instant.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Base {
+    pub id: u64,
+    pub stretch: u32,
+    /// Its portions, and the batches after its instant, are in this commit or later ones.
+    pub begun: u64,
+    /// H7: every batch that it includes has an earlier second.
+    pub from: Second,
+}
+
+pub(crate) fn checksum(bytes: &[u8]) -> u64 {
+    crc_fast::checksum(CrcAlgorithm::Crc64Nvme, bytes)
+}
+
+pub(crate) fn append(bytes: &mut Vec<u8>, fields: &impl Serialize) {
+    *bytes = postcard::to_extend(fields, std::mem::take(bytes)).expect("a vector takes anything");
+}
+
+pub(crate) fn encode(fields: &impl Serialize) -> Bytes {
+    let mut bytes = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
+    append(&mut bytes, fields);
+    bytes.extend(checksum(&bytes).to_le_bytes());
+    bytes.into()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let whole = bytes.split_last_chunk().filter(|(rest, sum)| checksum(rest) == u64::from_le_bytes(**sum));
+    let parts = whole.and_then(|(rest, _)| rest.strip_prefix(MAGIC)?.split_first_chunk());
+    let (version, fields) = parts.context("it is damaged")?;
+    let version = u32::from_le_bytes(*version);
+    ensure!(version == VERSION, "it has format {version}, and this release reads format {VERSION}");
+    postcard::from_bytes(fields).context("it is damaged")
+}

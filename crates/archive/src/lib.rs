@@ -1,0 +1,35 @@
+//! A cluster's history in an object store. `docs/internals/archive.md` has the format and the rules.
+//!
+//! Nothing here talks to a cluster: `tenure-transfer` has the commands.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `bucket` | Objects under a URL |
+//! | `format`, `pack` | What those hold |
+//! | `archive` | Finding, reading, appending and deleting commits |
+//! | `ledger` | What the archiver has been told, as the next commit |
+//! | `coverage`, `time` | The seconds that can be had back, and how people name one |
+//! | `search`, `sorter` | The state at such a second of the keys that have changed since |
+
+mod archive;
+mod bucket;
+mod coverage;
+mod format;
+mod ledger;
+mod pack;
+mod search;
+mod sorter;
+#[cfg(test)]
+mod tests;
+mod time;
+mod workers;
+
+pub use archive::{Archive, Source};
+pub use coverage::Coverage;
+pub use format::{Commit, Place};
+pub use ledger::{Batch, Ledger, Pin, Question, Sealed};
+pub use pack::{Change, Subject, Value};
+pub use search::{Found, Progress, Search};
+pub use sorter::Section;
+pub use time::Second;
+pub use workers::{run_jobs, run_jobs_on};

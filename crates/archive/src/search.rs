@@ -1,0 +1,404 @@
+//! Finds the keys that may have changed since a second, and what they were then. Memory does not grow with their number.
+//!
+//! 1. Choose each partition's base, and check that no commit is missing.
+//! 2. Note each key that a later batch names. Those are the **suspects**. After a gap, every key is one.
+//! 3. Note the suspects' earlier states, and those of all pages. Only indexes have been read so far.
+//! 4. Sort the notes. A subject's state is its last batch before the second, or else its base's (H7).
+//! 5. Fetch those values in the order of their packs, and sort them by partition.
+
+use std::collections::HashSet;
+use std::hash::{BuildHasher, RandomState};
+use std::ops::RangeInclusive;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{env, iter};
+
+use anyhow::{Context, Result, ensure};
+use bytes::{Buf, BufMut};
+use serde::{Deserialize, Serialize};
+
+use crate::format::{Base, Pack, append};
+use crate::pack::{Group, Origin, Spot, walk};
+use crate::sorter::{Sorted, Sorter};
+use crate::{Archive, Change, Commit, Place, Second, Subject, Value, run_jobs};
+
+/// Of the filter of suspects. When it is full, step 3 only notes more than it needs.
+const FILTER_WORDS: usize = if cfg!(test) { 2 } else { 2 << 20 };
+/// Blocks that lie closer are fetched by one request.
+const NEAR_BYTES: u64 = 512 << 10;
+
+/// The steps' progress: what is being done, and how much of how much.
+pub type Progress<'a> = &'a (dyn Fn(&'static str, u64, u64) + Sync);
+
+/// A state of one subject at that second. Within a partition, each head with pages is followed by them.
+pub struct Found<'a> {
+    pub partition: u16,
+    pub change: Change<'a>,
+    /// The key is known to be absent now.
+    pub is_absent: bool,
+}
+
+/// A subject's notes sort in this order, and then by their place in the archive.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Note {
+    InBase(Located),
+    Before(Option<Located>),
+    Since { is_absent: bool },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Located {
+    /// Its commit and id.
+    pack: (u64, u64),
+    spot: Spot,
+}
+
+/// A commit, a pack of it, and an entry of that.
+type Position = (u64, u32, u32);
+
+pub struct Search<'a> {
+    archive: &'a Archive,
+    second: Second,
+    matches: &'a (dyn Fn(&[u8]) -> bool + Sync),
+    jobs: u16,
+    progress: Progress<'a>,
+    commits: RangeInclusive<u64>,
+    bases: Vec<Base>,
+    /// By partition: changes since the second may be missing.
+    has_gap: Vec<bool>,
+    notes: Mutex<Sorter>,
+    suspects: Filter,
+    later_notes: AtomicU64,
+}
+
+impl<'a> Search<'a> {
+    /// The caller must tell of all that has happened since `newest`.
+    pub fn new(
+        archive: &'a Archive,
+        newest: &Commit,
+        second: Second,
+        matches: &'a (dyn Fn(&[u8]) -> bool + Sync),
+        jobs: u16,
+        progress: Progress<'a>,
+    ) -> Result<Search<'a>> {
+        newest.coverage.check(second)?;
+        Ok(Search {
+            archive,
+            second,
+            matches,
+            jobs,
+            progress,
+            commits: newest.first..=newest.number,
+            bases: Vec::new(),
+            has_gap: vec![false; archive.partitions().into()],
+            notes: Mutex::default(),
+            suspects: Filter::new(),
+            later_notes: AtomicU64::new(0),
+        })
+    }
+
+    /// Does step 1. `places` are as of `newest`.
+    pub fn choose_bases(&mut self, newest: &Commit, places: &[Place]) -> Result<()> {
+        let (archive, second) = (self.archive, self.second);
+        self.commits = archive.start_for(newest, second)?..=newest.number;
+        let bases = Mutex::new(vec![None::<Base>; places.len()]);
+        self.each_commit("Reading the list of changes", |commit| {
+            let bases = &mut *bases.lock().expect("no worker panics");
+            for &(partition, base) in commit.bases.iter().filter(|(_, base)| base.from <= second) {
+                let chosen = &mut bases[usize::from(partition)];
+                let age = |base: Base| (base.stretch, base.from, base.begun);
+                *chosen = chosen.filter(|&chosen| age(chosen) > age(base)).or(Some(base));
+            }
+            Ok(())
+        })?;
+        let bases: Option<Vec<_>> = bases.into_inner().expect("no worker panics").into_iter().collect();
+        self.bases = bases.with_context(|| format!("the archive {archive} is damaged: a base is missing"))?;
+        for ((has_gap, base), now) in self.has_gap.iter_mut().zip(&self.bases).zip(places) {
+            *has_gap |= base.stretch != now.stretch;
+        }
+        Ok(())
+    }
+
+    /// If so, the caller must name all its present keys.
+    pub fn has_gap(&self, partition: u16) -> bool {
+        self.has_gap[usize::from(partition)]
+    }
+
+    pub fn note_gap(&mut self, partition: u16) {
+        self.has_gap[usize::from(partition)] = true;
+    }
+
+    /// Tells of a change that is later than the archive's, and than those told before.
+    pub fn note_change(&self, partition: u16, key: &[u8], is_absent: bool) -> Result<()> {
+        let number = self.later_notes.fetch_add(1, Relaxed);
+        let position = (u64::MAX, (number >> 32) as u32, number as u32);
+        self.note_since(partition, key, is_absent, position)
+    }
+
+    fn note_since(&self, partition: u16, key: &[u8], is_absent: bool, position: Position) -> Result<()> {
+        if !(self.matches)(key) {
+            return Ok(());
+        }
+        self.suspects.insert(key);
+        self.note(partition, Subject::Key(key), position, Note::Since { is_absent })
+    }
+
+    fn note(&self, partition: u16, subject: Subject<'_>, position: Position, note: Note) -> Result<()> {
+        let mut record = Vec::with_capacity(160);
+        record.put_u16(partition);
+        put_subject(&mut record, subject);
+        record.put_u8(match note {
+            Note::InBase(_) => 0,
+            Note::Before(_) => 1,
+            Note::Since { .. } => 2,
+        });
+        record.put_u64(position.0);
+        record.put_u32(position.1);
+        record.put_u32(position.2);
+        append(&mut record, &note);
+        push(&self.notes, &[&record])
+    }
+
+    fn each_commit(&self, step: &'static str, visit: impl Fn(Commit) -> Result<()> + Sync) -> Result<()> {
+        let (done, all) = (AtomicU64::new(0), self.commits.end() + 1 - self.commits.start());
+        run_jobs(self.jobs, &(), self.commits.clone().map(Ok), |(), number| {
+            visit(self.archive.commit(number)?)?;
+            (self.progress)(step, done.fetch_add(1, Relaxed) + 1, all);
+            Ok(())
+        })
+    }
+
+    fn each_entry(
+        &self,
+        step: &'static str,
+        is_wanted: impl Fn(&Pack) -> bool + Sync,
+        visit: impl Fn(Group, Subject<'_>, Option<Located>, Position) -> Result<()> + Sync,
+    ) -> Result<()> {
+        self.each_commit(step, |commit| {
+            for (number, pack) in (0..).zip(&commit.packs).filter(|(_, pack)| is_wanted(pack)) {
+                let (name, mut entry) = ((commit.number, pack.id), 0);
+                walk(&self.archive.read_extent(name, pack.index)?, |group, subject, spot| {
+                    entry += 1;
+                    visit(
+                        group,
+                        subject,
+                        spot.map(|spot| Located { pack: name, spot }),
+                        (commit.number, number, entry),
+                    )
+                })?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Does the other steps. All that is needed has been read and checked before the first call of `visit`.
+    pub fn finish(mut self, mut visit: impl FnMut(Found<'_>) -> Result<()>) -> Result<()> {
+        self.note_archive()?;
+        let (values, notes) = (Mutex::default(), std::mem::take(&mut self.notes));
+        let (wanted, count) = self.choose(sorted(notes)?, &values)?;
+        self.fetch(wanted, count, &values)?;
+        // An archiver that woke from a long pause may have filled a deleted commit's place with one of its own.
+        let first = self.archive.newest()?.map(|newest| newest.first);
+        ensure!(
+            first.is_some_and(|first| first <= *self.commits.start()),
+            "{} has become older than the archive keeps; raise the archiver's --keep",
+            self.second
+        );
+        let mut values = sorted(values)?;
+        while let Some(record) = values.next_with(&[])? {
+            let mut rest = &record[..];
+            let (partition, _collection) = (rest.get_u16(), rest.get_u64());
+            let subject = take_subject(&mut rest);
+            let is_absent = rest.get_u8() == 1;
+            let value =
+                rest.try_get_u8().ok().map(|kind| Value { kind, deadline_ms: rest.get_u64(), bytes: rest });
+            visit(Found { partition, change: Change { subject, value }, is_absent })?;
+        }
+        Ok(())
+    }
+
+    fn note_archive(&self) -> Result<()> {
+        let reaches = |pack: &Pack| pack.seconds.is_some_and(|(_, greatest)| greatest >= self.second);
+        self.each_entry("Finding the changed keys", reaches, |group, subject, located, position| {
+            match (group.origin, subject) {
+                (Origin::Batch { second, .. }, Subject::Key(key)) if second >= self.second => {
+                    self.note_since(group.partition, key, located.is_none(), position)
+                }
+                _ => Ok(()),
+            }
+        })?;
+        let precedes = |pack: &Pack| pack.seconds.is_none_or(|(least, _)| least < self.second);
+        self.each_entry("Finding their earlier values", precedes, |group, subject, located, position| {
+            let base = self.bases[usize::from(group.partition)];
+            let note = match (group.origin, located) {
+                (Origin::Portion { base: id }, Some(located)) if id == base.id => Note::InBase(located),
+                (Origin::Batch { stretch, second, .. }, _)
+                    if stretch == base.stretch && second < self.second =>
+                {
+                    Note::Before(located)
+                }
+                _ => return Ok(()),
+            };
+            if let Subject::Key(key) = subject
+                && !((self.has_gap(group.partition) || self.suspects.may_have(key)) && (self.matches)(key))
+            {
+                return Ok(());
+            }
+            self.note(group.partition, subject, position, note)
+        })
+    }
+
+    /// Step 4. Keys that were absent go straight to `values`. Returns the others by their places, and how many there are.
+    fn choose(&self, mut notes: Sorted, values: &Mutex<Sorter>) -> Result<(Sorted, u64)> {
+        let (wanted, mut count, mut collections) = (Mutex::default(), 0, HashSet::<u64>::new());
+        let mut last_partition = 0;
+        while let Some(first) = notes.next_with(&[])? {
+            let mut rest = &first[..];
+            let (partition, subject) = (rest.get_u16(), take_subject(&mut rest));
+            let prefix = &first[..first.len() - rest.len()];
+            let (mut then, mut is_absent, mut next) = (None, None, Some(first.clone()));
+            while let Some(record) = next {
+                match postcard::from_bytes(&record[prefix.len() + 1 + size_of::<Position>()..])? {
+                    Note::InBase(located) => then = Some(located),
+                    Note::Before(located) => then = located,
+                    Note::Since { is_absent: now } => is_absent = Some(now),
+                }
+                next = notes.next_with(prefix)?;
+            }
+            if std::mem::replace(&mut last_partition, partition) != partition {
+                collections.clear();
+            }
+            let has_gap = self.has_gap(partition);
+            // A partition's keys sort before its pages.
+            let collection = match subject {
+                Subject::Key(_) if has_gap || is_absent.is_some() => {
+                    then.and_then(|it| it.spot.held.collection)
+                }
+                Subject::Page { collection, .. } if then.is_some() && collections.contains(&collection) => {
+                    Some(collection)
+                }
+                _ => continue,
+            };
+            collections.extend(collection);
+            let mut head = Vec::new();
+            head.put_u16(partition);
+            head.put_u64(collection.unwrap_or(0));
+            put_subject(&mut head, subject);
+            head.put_u8((is_absent == Some(true) && !has_gap).into());
+            let Some(located @ Located { pack, spot }) = then else {
+                push(values, &[&head])?;
+                continue;
+            };
+            let mut order = [pack.0, pack.1, spot.block.offset].map(u64::to_be_bytes).concat();
+            append(&mut order, &located);
+            push(&wanted, &[&order, &head])?;
+            count += 1;
+        }
+        Ok((sorted(wanted)?, count))
+    }
+
+    /// Step 5.
+    fn fetch(&self, mut wanted: Sorted, count: u64, values: &Mutex<Sorter>) -> Result<()> {
+        let mut of_next_pack = || {
+            let mut wants = Vec::<(Located, Vec<u8>)>::new();
+            let (mut next, mut pack) = (wanted.next_with(&[])?, [0; 16]);
+            while let Some(record) = next {
+                pack.copy_from_slice(&record[..16]);
+                let (located, head) = postcard::take_from_bytes(&record[24..])?;
+                wants.push((located, head.to_vec()));
+                next = wanted.next_with(&pack)?;
+            }
+            Ok(Some(wants).filter(|wants| !wants.is_empty()))
+        };
+        let done = AtomicU64::new(0);
+        run_jobs(self.jobs, &(), iter::from_fn(|| of_next_pack().transpose()), |(), wants| {
+            let block = |(located, _): &(Located, Vec<u8>)| located.spot.block;
+            for near in wants.chunk_by(|one, next| block(next).offset < block(one).range().end + NEAR_BYTES) {
+                let range = block(&near[0]).offset..block(&near[near.len() - 1]).range().end;
+                self.archive.read_pack(near[0].0.pack, range.clone(), |bytes| {
+                    for same in near.chunk_by(|one, next| block(one) == block(next)) {
+                        let plain = block(&same[0]).expand(bytes, range.start)?;
+                        for (Located { spot, .. }, head) in same {
+                            let value = plain.get(spot.in_block()).context("a block lacks a value")?;
+                            push(
+                                values,
+                                &[head, &[spot.held.kind], &spot.held.deadline_ms.to_be_bytes(), value],
+                            )?;
+                        }
+                    }
+                    Ok(())
+                })?;
+            }
+            let fetched = wants.len() as u64;
+            (self.progress)("Fetching the values", done.fetch_add(fetched, Relaxed) + fetched, count);
+            Ok(())
+        })
+    }
+}
+
+/// No subject's bytes begin another's.
+fn put_subject(record: &mut Vec<u8>, subject: Subject<'_>) {
+    match subject {
+        Subject::Key(key) => {
+            record.put_u8(0);
+            record.put_u32(key.len() as u32);
+            record.put_slice(key);
+        }
+        Subject::Page { collection, number } => {
+            record.put_u8(1);
+            record.put_u64(collection);
+            record.put_u32(number);
+        }
+    }
+}
+
+fn take_subject<'a>(record: &mut &'a [u8]) -> Subject<'a> {
+    if record.get_u8() == 1 {
+        return Subject::Page { collection: record.get_u64(), number: record.get_u32() };
+    }
+    let length = record.get_u32() as usize;
+    Subject::Key(record.split_off(..length).expect("it was written whole"))
+}
+
+fn no_room() -> String {
+    format!("cannot sort in {}; set TMPDIR", env::temp_dir().display())
+}
+
+fn push(sorter: &Mutex<Sorter>, pieces: &[&[u8]]) -> Result<()> {
+    sorter.lock().expect("no worker panics").push(pieces).with_context(no_room)
+}
+
+fn sorted(sorter: Mutex<Sorter>) -> Result<Sorted> {
+    sorter.into_inner().expect("no worker panics").finish().with_context(no_room)
+}
+
+/// A Bloom filter that sets three bits of one word for a key.
+struct Filter {
+    words: Vec<AtomicU64>,
+    hasher: RandomState,
+}
+
+impl Filter {
+    fn new() -> Filter {
+        Filter {
+            words: iter::repeat_with(AtomicU64::default).take(FILTER_WORDS).collect(),
+            hasher: RandomState::new(),
+        }
+    }
+
+    fn bits(&self, key: &[u8]) -> (&AtomicU64, u64) {
+        let hash = self.hasher.hash_one(key);
+        let bits = [0, 6, 12].into_iter().fold(0, |bits, shift| bits | 1 << (hash >> shift & 63));
+        (&self.words[(hash >> 18) as usize % FILTER_WORDS], bits)
+    }
+
+    fn insert(&self, key: &[u8]) {
+        let (word, bits) = self.bits(key);
+        word.fetch_or(bits, Relaxed);
+    }
+
+    fn may_have(&self, key: &[u8]) -> bool {
+        let (word, bits) = self.bits(key);
+        word.load(Relaxed) & bits == bits
+    }
+}

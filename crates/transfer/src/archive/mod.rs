@@ -1,0 +1,232 @@
+//! `tenure archive`.
+//!
+//! ```text
+//! a thread for each node ──batches──┐
+//!                                   ├──> ledger ──a commit each second──> archive
+//! --jobs threads, and one more ──bases┘
+//! ```
+//!
+//! H4: an archiver's **term** begins with what the archive says, and ends when another one takes the next commit's
+//! number. All that it had read is then thrown away, and it waits for the other to fall silent.
+
+mod bases;
+mod metrics;
+mod retention;
+mod tailing;
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::{Error, Result, ensure};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use tenure_archive::{Archive, Commit, Ledger};
+use tracing::{info, warn};
+
+use self::metrics::Status;
+use crate::cluster::Cluster;
+use crate::follow::lock;
+use crate::options::Options;
+
+const COMMIT_PERIOD: Duration = Duration::from_secs(1);
+/// A commit that has this much does not wait for its time.
+const FULL_COMMIT_BYTES: usize = 64 << 20;
+const TICK: Duration = Duration::from_millis(20);
+/// For another archiver's next commit. It doubles with each term that is lost, so that two never take turns for long.
+const FIRST_PATIENCE: Duration = Duration::from_secs(3);
+const MOST_PATIENCE: Duration = Duration::from_secs(24);
+const USUAL_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
+const SHORTEST_KEEP: Duration = Duration::from_secs(2);
+const WARNING_PERIOD: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A folder, s3://BUCKET/PATH, gs://BUCKET/PATH or az://CONTAINER/PATH
+    #[arg(value_name = "URL")]
+    url: String,
+    /// How far back a rewind can go [default: as the archive was last told, and at first 7d]
+    #[arg(long, value_name = "DURATION", value_parser = parse_keep)]
+    keep: Option<Duration>,
+    /// A port for /metrics, /health and /ready
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics_listen: Option<String>,
+    #[command(flatten)]
+    options: Options,
+}
+
+fn parse_keep(text: &str) -> Result<Duration> {
+    let keep = humantime::parse_duration(text)?;
+    ensure!(keep >= SHORTEST_KEEP, "the least is {SHORTEST_KEEP:?}");
+    Ok(keep)
+}
+
+struct Archiver {
+    archive: Archive,
+    cluster: Cluster,
+    args: Args,
+    is_stopping: Arc<AtomicBool>,
+    status: Arc<Mutex<Status>>,
+}
+
+/// What the threads of one term share. They end soon after it does, and nothing waits for them.
+struct Term {
+    archiver: Arc<Archiver>,
+    ledger: Mutex<Ledger>,
+    keep: Duration,
+    /// When each partition's log is to be read next.
+    due: Mutex<Vec<Instant>>,
+    is_over: AtomicBool,
+    /// One that no further try will mend.
+    failure: Mutex<Option<Error>>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let status = Arc::default();
+    args.metrics_listen.iter().try_for_each(|address| metrics::serve(address, &status))?;
+    let mut cluster = Cluster::open(args.options.endpoint()?)?;
+    let archive = Archive::open_to_append(&args.url, &cluster.source()?)?;
+    let is_stopping = Arc::new(AtomicBool::new(false));
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register_conditional_default(signal, is_stopping.clone())?;
+        signal_hook::flag::register(signal, is_stopping.clone())?;
+    }
+    signal_hook::flag::register(SIGHUP, Arc::default())?;
+    let archiver = Arc::new(Archiver { archive, cluster, args, is_stopping, status });
+
+    let mut patience = FIRST_PATIENCE;
+    while !archiver.is_stopping() {
+        let term = Arc::new(Term::begin(&archiver)?);
+        let outcome = term.serve();
+        term.is_over.store(true, Relaxed);
+        lock(&archiver.status).is_active = false;
+        drop(term);
+        outcome?;
+        archiver.stand_by(patience);
+        patience = MOST_PATIENCE.min(2 * patience);
+    }
+    Ok(())
+}
+
+impl Archiver {
+    fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Relaxed)
+    }
+
+    /// Returns once nobody has appended for so long.
+    fn stand_by(&self, patience: Duration) {
+        let (mut heard_at, mut warnings) = (Instant::now(), Warnings::default());
+        while heard_at.elapsed() < patience && !self.is_stopping() {
+            let next = lock(&self.status).last.as_ref().map_or(0, |last| last.number + 1);
+            match self.archive.find_commit(next) {
+                Ok(Some(commit)) => {
+                    lock(&self.status).last = Some(commit);
+                    heard_at = Instant::now();
+                    continue;
+                }
+                Ok(None) => {}
+                Err(error) => {
+                    warnings.give(&error);
+                    heard_at = Instant::now();
+                }
+            }
+            sleep(COMMIT_PERIOD / 4);
+        }
+    }
+
+    fn note_commit(&self, commit: &Commit) {
+        let spans = commit.coverage.spans();
+        let before = lock(&self.status).last.replace(commit.clone());
+        let last_start = before.and_then(|before| before.coverage.spans().pop()).map(|span| *span.end());
+        if let Some(span) =
+            spans.last().filter(|span| last_start.is_none_or(|end| end < span.start().previous()))
+        {
+            info!("the archive covers every second from {}", span.start());
+        }
+    }
+}
+
+impl Term {
+    fn begin(archiver: &Arc<Archiver>) -> Result<Term> {
+        let last = archiver.archive.newest()?;
+        let places = archiver.archive.places(last.as_ref())?;
+        let kept = last.as_ref().map(|last| Duration::from_secs(last.keep_seconds));
+        let keep = archiver.args.keep.or(kept).unwrap_or(USUAL_KEEP);
+        let due = Mutex::new(vec![Instant::now(); places.len()]);
+        let mut ledger = Ledger::after(last.clone(), places);
+        ledger.set_keep(keep.as_secs());
+        info!(keep = %humantime::format_duration(keep), "archiving to {}", archiver.archive);
+        *lock(&archiver.status) = Status { last, is_active: true, bases_lacking: ledger.bases_lacking() };
+        let (is_over, failure) = Default::default();
+        Ok(Term { archiver: archiver.clone(), ledger: ledger.into(), keep, due, is_over, failure })
+    }
+
+    fn is_over(&self) -> bool {
+        self.is_over.load(Relaxed)
+    }
+
+    fn fail(&self, error: Error) {
+        lock(&self.failure).get_or_insert(error);
+    }
+
+    fn spawn(self: &Arc<Term>, work: impl FnOnce(&Arc<Term>) + Send + 'static) {
+        let term = self.clone();
+        thread::spawn(move || work(&term));
+    }
+
+    /// Returns when another archiver has won, or after a last commit when this one is told to stop.
+    fn serve(self: &Arc<Term>) -> Result<()> {
+        self.spawn(tailing::oversee);
+        bases::start(self);
+        self.spawn(|term| retention::enforce(term));
+        let (archiver, mut sealed_at, mut warnings) = (&self.archiver, Instant::now(), Warnings::default());
+        loop {
+            sleep(TICK);
+            lock(&self.failure).take().map_or(Ok(()), Err)?;
+            let is_last = archiver.is_stopping();
+            if !is_last
+                && sealed_at.elapsed() < COMMIT_PERIOD
+                && lock(&self.ledger).bytes() < FULL_COMMIT_BYTES
+            {
+                continue;
+            }
+            let sealed = lock(&self.ledger).seal();
+            if let Some(sealed) = sealed {
+                sealed_at = Instant::now();
+                let is_ours = loop {
+                    match archiver.archive.append(&sealed) {
+                        Err(error) if !archiver.is_stopping() => warnings.give(&error),
+                        outcome => break outcome?,
+                    }
+                    sleep(COMMIT_PERIOD);
+                };
+                if !is_ours {
+                    info!("another archiver is at work; this one goes on when that falls silent");
+                    return Ok(());
+                }
+                archiver.note_commit(sealed.commit());
+                let ledger = &mut *lock(&self.ledger);
+                ledger.note_stored(sealed);
+                lock(&archiver.status).bases_lacking = ledger.bases_lacking();
+            }
+            if is_last {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// For trouble that is tried again, and must not flood the log.
+#[derive(Default)]
+struct Warnings {
+    given_at: Option<Instant>,
+}
+
+impl Warnings {
+    fn give(&mut self, error: &Error) {
+        if self.given_at.is_none_or(|at| at.elapsed() >= WARNING_PERIOD) {
+            warn!("{error:#}; trying again");
+            self.given_at = Some(Instant::now());
+        }
+    }
+}
