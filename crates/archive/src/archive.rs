@@ -54,7 +54,7 @@ impl Archive {
         let identity =
             identity_in(&bucket)?.with_context(|| format!("{bucket} does not keep what is written"))?;
         let archive = Archive { bucket, identity };
-        archive.check_source(source)?;
+        archive.check_pool(&source.pool)?;
         ensure!(
             archive.identity.generation >= generation,
             "since {archive} was begun, the cluster has accepted a loss or its pool was renamed. It can still be rewound \
@@ -67,14 +67,10 @@ impl Archive {
         Ok(archive)
     }
 
-    pub fn check_source(&self, source: &Source) -> Result<()> {
-        let Identity { pool, partitions, .. } = &self.identity;
-        ensure!(
-            (pool, *partitions) == (&source.pool, source.partitions),
-            "{self} is the archive of another pool, {}; this cluster's is {}",
-            pool.escape_debug(),
-            source.pool.escape_debug()
-        );
+    /// `pool` is the cluster's, as `INFO` names it.
+    pub fn check_pool(&self, pool: &str) -> Result<()> {
+        let (own, pool) = (self.identity.pool.escape_debug().to_string(), pool.escape_debug().to_string());
+        ensure!(own == pool, "{self} is the archive of another pool, {own}; this cluster's is {pool}");
         Ok(())
     }
 

@@ -8,7 +8,7 @@
 //! | `format`, `pack` | What those hold |
 //! | `archive` | Finding, reading, appending and deleting commits |
 //! | `ledger` | What the archiver has been told, as the next commit |
-//! | `coverage`, `time` | The seconds that can be had back, and how people name one |
+//! | `coverage`, `summary`, `time` | The seconds that can be had back, and how people name one |
 //! | `search`, `sorter` | The state at such a second of the keys that have changed since |
 
 mod archive;
@@ -19,6 +19,7 @@ mod ledger;
 mod pack;
 mod search;
 mod sorter;
+mod summary;
 #[cfg(test)]
 mod tests;
 mod time;
@@ -31,5 +32,6 @@ pub use ledger::{Batch, Ledger, Pin, Question, Sealed};
 pub use pack::{Change, Subject, Value};
 pub use search::{Found, Progress, Search};
 pub use sorter::Section;
+pub use summary::Summary;
 pub use time::Second;
 pub use workers::{run_jobs, run_jobs_on};

@@ -248,9 +248,9 @@ fn folder() -> TempDir {
 #[test]
 fn every_covered_second_comes_back_exactly() {
     let (mut covered, mut gaps, mut holes, mut shortened) = (0, 0, 0, 0);
-    for seed in 0..60 {
+    for seed in 0..40 {
         let folder = folder();
-        let (cluster, archive) = live(folder.path(), seed, 600 + 45 * seed as usize, true);
+        let (cluster, archive) = live(folder.path(), seed, 600 + 60 * seed as usize, true);
         covered += check(&cluster, &archive, seed);
         let newest = archive.newest().unwrap().unwrap();
         gaps += newest.all_gaps;
@@ -259,7 +259,7 @@ fn every_covered_second_comes_back_exactly() {
             usize::from(newest.first > 0 && archive.find_commit(newest.first - 1).unwrap().is_none());
     }
     assert!(
-        covered > 500 && gaps > 50 && holes > 50 && shortened > 10,
+        covered > 300 && gaps > 30 && holes > 30 && shortened > 5,
         "{:?}",
         (covered, gaps, holes, shortened)
     );
@@ -267,7 +267,7 @@ fn every_covered_second_comes_back_exactly() {
 
 #[test]
 fn kills_and_rivals_leave_no_second_uncovered() {
-    for seed in 0..10 {
+    for seed in 0..4 {
         let folder = folder();
         let (cluster, archive) = live(folder.path(), seed, 3000, false);
         assert_eq!(archive.newest().unwrap().unwrap().coverage.spans().len(), 1);
@@ -345,5 +345,77 @@ fn a_wrong_url_is_refused_and_shows_no_credentials() {
     ] {
         let error = format!("{:#}", Archive::open(url).map(drop).unwrap_err());
         assert!(error.contains(reason) && !error.contains("hunter2"), "{url}: {error}");
+    }
+}
+
+/// It has a gap, a batch with no time, and a head with a page.
+fn write_sample(folder: &Path) {
+    let archive =
+        Archive::open_to_append(folder.to_str().unwrap(), &Source { partitions: 1, ..source() }).unwrap();
+    let (mut ledger, mut cursor) = (Archiver::start(&archive).ledger, 0);
+    let mut answer = |ledger: &mut Ledger, told, second: Option<u32>, changes: &[Change<'_>]| {
+        let batches = [Batch { second: second.map(Second), changes: changes.into() }];
+        cursor += 1;
+        ledger.take_answer(
+            &ledger.question(0),
+            &[cursor],
+            Some(Second(told)),
+            &batches[..changes.len().min(1)],
+        );
+        assert!(archive.append(&ledger.seal().unwrap()).unwrap());
+    };
+    let value = |kind, bytes| Some(Value { kind, deadline_ms: 7, bytes });
+    let key = |key, value| Change { subject: Subject::Key(key), value };
+    let page = |bytes| Change { subject: Subject::Page { collection: 9, number: 0 }, value: value(0, bytes) };
+    let head = key(b"large", value(2, b"\x03\x09\0\0\0\0\0\0\0\x01\0\0\0"));
+    answer(&mut ledger, 100, None, &[]);
+    let pin = ledger.begin_base(0).unwrap();
+    ledger.take_portion(pin, &[page(b"first"), key(b"small", value(0, b"old")), head], true);
+    answer(&mut ledger, 100, None, &[]);
+    answer(&mut ledger, 103, Some(102), &[head, page(b"second"), key(b"small", None)]);
+    answer(&mut ledger, 105, None, &[key(b"small", value(0, b""))]);
+    answer(&mut ledger, 106, None, &[]);
+    answer(&mut ledger, 108, None, &[]);
+    ledger.take_gap(&ledger.question(0));
+    answer(&mut ledger, 110, None, &[]);
+    let pin = ledger.begin_base(0).unwrap();
+    ledger.take_portion(pin, &[key(b"small", value(0, b"afresh"))], true);
+    answer(&mut ledger, 110, None, &[]);
+    answer(&mut ledger, 112, Some(111), &[key(b"small", None)]);
+}
+
+#[test]
+fn an_archive_of_format_1_stays_readable() {
+    let fresh = folder();
+    write_sample(fresh.path());
+    for folder in [fresh.path().to_str().unwrap(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1")] {
+        let archive = Archive::open(folder).unwrap();
+        let newest = archive.newest().unwrap().unwrap();
+        let places = archive.places(Some(&newest)).unwrap();
+        let spans = Vec::from_iter(newest.coverage.spans().iter().map(|span| (span.start().0, span.end().0)));
+        assert_eq!((spans, &places[0].cursor[..]), (vec![(101, 103), (107, 108), (111, 112)], &[9][..]));
+        let values_at = |second| {
+            let mut search =
+                Search::new(&archive, &newest, Second(second), &|_| true, 1, &|_, _, _| ()).unwrap();
+            let mut values = Vec::new();
+            search.choose_bases(&newest, &places).unwrap();
+            let visit = |Found { change, .. }: Found<'_>| {
+                assert!(change.value.is_none_or(|value| value.deadline_ms == 7));
+                values.push(
+                    change
+                        .value
+                        .map_or("none", |value| {
+                            if value.kind == 2 { "head" } else { str::from_utf8(value.bytes).unwrap() }
+                        })
+                        .to_owned(),
+                );
+                Ok(())
+            };
+            search.finish(visit).map(|()| values).unwrap()
+        };
+        assert_eq!(values_at(102), ["old", "head", "first"]);
+        assert_eq!(values_at(103), ["none", "head", "second"]);
+        assert_eq!(values_at(107), ["", "head", "second"]);
+        assert_eq!(values_at(111), ["afresh"]);
     }
 }

@@ -20,6 +20,11 @@ pub(crate) fn partition_of(slot: u16, partitions: u16) -> u16 {
     slot / (SLOT_COUNT / partitions)
 }
 
+/// As `turn` counts up, it gives each partition once in a round, and seldom two of one node in a row.
+pub(crate) fn scattered(turn: u16, partitions: u16) -> u16 {
+    turn.reverse_bits() >> partitions.leading_zeros() >> 1
+}
+
 /// An empty `cursor` is the log's present end, and an empty `kept` is none.
 pub(crate) fn ask(
     connection: &mut Connection,

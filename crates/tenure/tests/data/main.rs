@@ -1,5 +1,6 @@
 //! Users' data on real clusters: commands end to end, backup, restore and import.
 
+mod archive;
 mod backup;
 #[cfg(feature = "valkey")]
 mod catalog;

@@ -1,7 +1,7 @@
 //! Copying partitions whole: all jobs for those that have no base, and one slow job to renew the others.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,7 @@ use super::{TICK, Term, Warnings};
 use crate::cluster::Cluster;
 use crate::connection::Denied;
 use crate::follow::lock;
-use crate::log_page::first_slot;
+use crate::log_page::{first_slot, scattered};
 use crate::pace::Pace;
 use crate::record::is_copied;
 use crate::snapshot::{self, Portion};
@@ -28,29 +28,27 @@ const PAUSE: Duration = Duration::from_millis(250);
 
 pub(super) fn start(term: &Arc<Term>) {
     let options = &term.archiver.args.options;
-    let (pace, turn) = (Arc::new(Pace::unseen(options.rate)), Arc::new(AtomicUsize::new(0)));
+    let (pace, turn) = (Arc::new(Pace::unseen(options.rate)), Arc::new(AtomicU16::new(0)));
     for _ in 0..options.jobs {
         let (pace, turn) = (pace.clone(), turn.clone());
         term.spawn(move |term| copy_each(term, &pace, &turn, Ledger::lacks_base));
     }
     let (pace, life) = (Pace::unseen(options.rate.div_ceil(RENEWAL_PARTS)), LONGEST_LIFE.min(term.keep / 2));
     term.spawn(move |term| {
-        copy_each(term, &pace, &AtomicUsize::new(0), |ledger, partition| {
+        copy_each(term, &pace, &AtomicU16::new(0), |ledger, partition| {
             !ledger.lacks_base(partition) && ledger.age_of_base(partition) >= Some(life.as_secs())
         });
     });
 }
 
-fn copy_each(term: &Term, pace: &Pace, turn: &AtomicUsize, is_due: impl Fn(&Ledger, u16) -> bool) {
+fn copy_each(term: &Term, pace: &Pace, turn: &AtomicU16, is_due: impl Fn(&Ledger, u16) -> bool) {
     let (partitions, mut warnings) = (term.archiver.archive.partitions(), Warnings::default());
     let mut cluster = term.archiver.cluster.clone();
     while !term.is_over() {
         let mut ledger = lock(&term.ledger);
-        // Neighbours often have one owner.
-        let spread = |turn: usize| ((turn as u16).reverse_bits() >> partitions.leading_zeros()) >> 1;
-        let next = (0..partitions).map(|_| spread(turn.fetch_add(1, Relaxed))).find_map(|partition| {
-            Some((partition, is_due(&ledger, partition).then(|| ledger.begin_base(partition))??))
-        });
+        let next = (0..partitions).map(|_| scattered(turn.fetch_add(1, Relaxed), partitions)).find_map(
+            |partition| Some((partition, is_due(&ledger, partition).then(|| ledger.begin_base(partition))??)),
+        );
         drop(ledger);
         if let Some((partition, pin)) = next {
             match copy(term, &mut cluster, pace, partition, pin) {

@@ -2,11 +2,12 @@
 
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
-use tenure_archive::{Commit, Second};
+use tenure_archive::{Commit, Summary};
 use tenure_host::monitoring::{self, Monitored, exposition};
-use tenure_host::{Listener, os, wall_ms};
+use tenure_host::{Listener, os};
 
 use crate::follow::lock;
 
@@ -25,7 +26,7 @@ pub(super) fn serve(address: &str, status: &Arc<Mutex<Status>>) -> Result<()> {
             match Listener::bind(&own_address) {
                 Ok(listener) => {
                     _ = bound.send(Ok(()));
-                    monitoring::serve(listener, Subject { status, began: Second::of_ms(wall_ms()) }).await;
+                    monitoring::serve(listener, Subject { status, began: Instant::now() }).await;
                 }
                 Err(error) => _ = bound.send(Err(error)),
             }
@@ -37,41 +38,27 @@ pub(super) fn serve(address: &str, status: &Arc<Mutex<Status>>) -> Result<()> {
 #[derive(Clone)]
 struct Subject {
     status: Arc<Mutex<Status>>,
-    began: Second,
+    began: Instant,
 }
 
 impl Monitored for Subject {
     async fn metrics(&self) -> Result<String, &'static str> {
-        let (status, none) = (lock(&self.status), Commit::default());
-        let last = status.last.as_ref().unwrap_or(&none);
-        let spans = last.coverage.spans();
-        let [from, until] = [spans.first().map(|span| *span.start()), spans.last().map(|span| *span.end())];
-        let lag = Second::of_ms(wall_ms()).0.saturating_sub(until.unwrap_or(self.began).0);
-        let uncovered: u32 = spans.windows(2).map(|pair| pair[1].start().0 - pair[0].end().0 - 1).sum();
-        let readings: [(_, _, u64); _] = [
-            (
-                "lag_seconds",
-                "How long ago the last covered second was, or else the archiver's start",
-                lag.into(),
-            ),
-            (
-                "covered_from_seconds",
-                "The first Unix second that a rewind can go to, or 0",
-                from.unwrap_or_default().0.into(),
-            ),
-            ("covered_until_seconds", "The last such second, or 0", until.unwrap_or_default().0.into()),
-            ("uncovered_seconds", "The seconds between those two that no rewind can go to", uncovered.into()),
-            ("gaps_total", "How often a partition's log was freed before it was read", last.all_gaps),
-            (
-                "partitions_to_copy",
-                "The coverage stands still until these have been copied",
-                status.bases_lacking as u64,
-            ),
-            (
-                "active",
-                "1 if this archiver writes, and 0 if it waits for another to fall silent",
-                status.is_active.into(),
-            ),
+        let status = lock(&self.status);
+        let Summary { lag_seconds, covered, gaps, .. } =
+            Summary::of(&status.last.clone().unwrap_or_default());
+        let lag = lag_seconds.map_or(self.began.elapsed().as_secs(), u64::from);
+        let from = covered.first().map_or(0, |(first, _)| first.0.into());
+        let until = covered.last().map_or(0, |(_, last)| last.0.into());
+        let uncovered = covered.windows(2).map(|pair| u64::from(pair[1].0.0 - pair[0].1.0 - 1)).sum();
+        let (to_copy, is_active) = (status.bases_lacking as u64, status.is_active.into());
+        let readings = [
+            ("lag_seconds", "Since the last second that is covered, or else since the archiver's start", lag),
+            ("covered_from_seconds", "The first Unix second that a rewind can go to, or 0", from),
+            ("covered_until_seconds", "The last such second, or 0", until),
+            ("uncovered_seconds", "The seconds between those two that no rewind can go to", uncovered),
+            ("gaps_total", "How often a partition's log was freed before it was read", gaps),
+            ("partitions_to_copy", "No more seconds are covered until these have been copied", to_copy),
+            ("active", "1 if this archiver writes, and 0 if it waits for another to fall silent", is_active),
         ];
         let expose = |(name, help, value): (&str, _, _)| {
             let kind = if name.ends_with("_total") { "counter" } else { "gauge" };

@@ -15,7 +15,7 @@ use super::{TICK, Term, Warnings};
 use crate::cluster::is_passing;
 use crate::connection::{Connection, Denied, WrongPassword, printable};
 use crate::follow::lock;
-use crate::log_page::{self, BYTES_WHEN_BEHIND, LogPage, USUAL_BYTES, first_slot};
+use crate::log_page::{self, BYTES_WHEN_BEHIND, LogPage, USUAL_BYTES, first_slot, scattered};
 use crate::slot_map::SlotMap;
 
 /// For a partition with few writes. A busier one is asked as soon as it should have [`WORTH_ASKING_BYTES`].
@@ -217,8 +217,7 @@ impl<'a> Tailer<'a> {
             RETRY_PAUSE
         } else if question.cursor.is_empty() {
             // This spreads the partitions' turns over the period.
-            POLL_PERIOD * u32::from(question.partition.reverse_bits() >> partitions.leading_zeros() >> 1)
-                / partitions.into()
+            POLL_PERIOD * u32::from(scattered(question.partition, partitions)) / u32::from(partitions)
         } else {
             POLL_PERIOD
         }

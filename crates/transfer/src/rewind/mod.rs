@@ -75,7 +75,7 @@ pub fn run(args: Args) -> Result<()> {
     Second::parse(&args.to, Second::default())?;
     let archive = Archive::open(&args.from)?;
     let mut cluster = Cluster::open(args.options.endpoint()?)?;
-    archive.check_source(&cluster.source()?)?;
+    archive.check_pool(&cluster.source()?.pool)?;
     let now = Second::of_ms(time_of(&mut cluster)? as u64);
     let second = Second::parse(&args.to, now)?;
     ensure!(second <= now, "{second} is in the future: the cluster's time is {now}");

@@ -1,0 +1,46 @@
+# Set the URL, make the secret tenure-archive with the store's variables, such as AWS_REGION, and add this file to kustomization.yaml.
+apiVersion: apps/v1
+kind: Deployment
+metadata: {name: tenure-archive}
+spec:
+  # One writes. The other goes on within seconds of its falling silent.
+  replicas: 2
+  selector: {matchLabels: {app: tenure-archive}}
+  template:
+    metadata:
+      labels: {app: tenure-archive}
+      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7400"}
+    spec:
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: {matchLabels: {app: tenure-archive}}
+      volumes:
+        - name: secrets
+          secret:
+            secretName: tenure
+            # Without TLS, leave out the second.
+            items: [{key: password, path: password}, {key: ca.pem, path: ca.pem}]
+      containers:
+        - name: archive
+          image: tenure
+          envFrom: [{configMapRef: {name: tenure}}, {secretRef: {name: tenure-archive}}]
+          securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+          env: [{name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}]
+          args:
+            - archive
+            - s3://BUCKET/PATH
+            - --keep=7d
+            - --cluster=tenure:7000
+            - --metrics-listen=[$(POD_IP)]:7400
+          ports: [{name: metrics, containerPort: 7400}]
+          resources:
+            requests: {cpu: "1", memory: 1536Mi}
+            limits: {memory: 1536Mi}
+          readinessProbe: {httpGet: {path: /ready, port: metrics}, periodSeconds: 2}
+          livenessProbe: {httpGet: {path: /health, port: metrics}, periodSeconds: 10}
+          volumeMounts: [{name: secrets, mountPath: /etc/tenure, readOnly: true}]
