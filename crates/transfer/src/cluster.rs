@@ -33,7 +33,7 @@ struct Peek {
 }
 
 pub(crate) struct Cluster {
-    seed: Endpoint,
+    seed: Arc<Endpoint>,
     /// Every connection must show it, because a node's address can pass to another cluster.
     pub pool: Option<String>,
     /// The pool's, when this run began.
@@ -72,7 +72,7 @@ impl Cluster {
         let pool = pool_of(&mut connection)?;
         let map = Arc::new(Mutex::new(Arc::new(map)));
         let cluster = Cluster {
-            seed,
+            seed: seed.into(),
             pool,
             generation: generation_of(&mut connection)?,
             map,
