@@ -30,6 +30,8 @@ pub enum ServerCommand {
     /// Answered by [`describe_commands`](crate::describe_commands).
     Command,
     Config,
+    /// `TENURE.COSTS milliseconds`.
+    Costs,
     DbSize,
     Discard,
     Echo,

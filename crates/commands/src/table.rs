@@ -421,6 +421,7 @@ pub(crate) const ROWS: &[Command] = &[
     subcommand("server", "slowlog|len", 2, "Count the slow requests").admin(),
     subcommand("server", "slowlog|reset", 2, "Forget the slow requests").admin(),
     server("server", "time", 1, Server::Time, "Read this node's clock").fast(),
+    server("server", "tenure.costs", 2, Server::Costs, "Watch which requests cost this node most").admin(),
     server("server", "tenure.hot", 1, Server::Hot, "List this node's hottest keys and slots, and their relays"),
     server("server", "tenure.peer", 3, Server::Peer, "Used between nodes, to forward requests"),
     server("server", "tenure.scan", 4, Server::ScanPartition, "List the keys of a slot's partition"),

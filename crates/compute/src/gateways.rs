@@ -1,6 +1,5 @@
 //! Admitting gateways.
 
-use std::cell::Cell;
 use std::rc::Rc;
 
 use tenure_control::Control;
@@ -22,40 +21,42 @@ pub struct Gateways {
     control: Control,
     pool: Pool,
     followers: Followers,
-    pub connections: Cell<usize>,
 }
 
 impl Gateways {
     pub fn new(owner: Rc<Owner<OwnFront>>, control: Control, pool: Pool) -> Rc<Gateways> {
-        Rc::new(Gateways { owner, control, pool, followers: Followers::default(), connections: Cell::new(0) })
+        Rc::new(Gateways { owner, control, pool, followers: Followers::default() })
     }
 
     /// For a client that has said that it is a gateway. Returns when it has gone.
     pub async fn serve(self: Rc<Self>, stream: Rc<Stream>, hello: Hello, me: Callee, is_logged_in: bool) {
+        let front = self.owner.neighbour.get();
+        front.gateways.during(stream.ends(), self.admit(&stream, hello, me, is_logged_in)).await;
+    }
+
+    async fn admit(&self, stream: &Stream, hello: Hello, me: Callee, is_logged_in: bool) {
         let (front, purpose) = (self.owner.neighbour.get(), hello.purpose);
-        self.connections.update(|count| count + 1);
         let admission = async {
             if !is_logged_in {
                 return Err(Failure::Refused(
                     "NOAUTH a gateway must log in, as a user that has all keys, channels and commands".into(),
                 ));
-            } else if self.connections.get() > MOST_CONNECTIONS {
+            } else if front.gateways.count() > MOST_CONNECTIONS {
                 return Err(Failure::Refused("ERR max number of gateways reached".into()));
             } else if purpose == Purpose::Bulletins {
                 check_fitness(&front, &self.control)?;
             }
-            hello.accept(&stream, me).await
+            hello.accept(stream, me).await
         };
         match (admission.await, purpose) {
-            (Err(failure), _) => handshake::refuse(&stream, failure).await,
-            (Ok(version), Purpose::Orders) => self.owner.serve(&stream, Trust::Gateway, version).await,
+            (Err(failure), _) => handshake::refuse(stream, failure).await,
+            (Ok(version), Purpose::Orders) => self.owner.serve(stream, Trust::Gateway, version).await,
             (Ok(_), Purpose::Bulletins) => {
                 let time_ms = || self.owner.store.clock().time().latest_ms;
                 let Err(failure) =
-                    self.followers.serve(&front, &self.control, &self.pool, time_ms, &stream).await;
+                    self.followers.serve(&front, &self.control, &self.pool, time_ms, stream).await;
                 tracing::debug!("a gateway no longer follows this node: {failure}");
             }
         }
-        self.connections.update(|count| count - 1);
     }
 }

@@ -7,12 +7,13 @@
 //! |---|---|
 //! | `process`, `common`, `http` | The threads, and the little that they share |
 //! | `lifecycle`, `address_conflicts` | How a node starts and leaves |
-//! | `node`, `routes`, `readings` | What a node is to its front and its owner |
+//! | `node`, `routes`, `readings`, `demand` | What a node is to its front and its owner |
 //! | `holder` | What it is to the control plane |
 
 mod address_conflicts;
 mod common;
 mod config;
+mod demand;
 mod followers;
 mod gateways;
 mod holder;
@@ -27,3 +28,4 @@ pub use common::Handle;
 pub use config::Config;
 pub use lifecycle::{Error, LONGEST_LEAVE, NodeTask};
 pub use process::{PlannerTask, Process};
+pub use tenure_front::LONGEST_LOOK;

@@ -1,6 +1,6 @@
 //! Putting a node together, and what its front and its owner see of it.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::net::Ipv4Addr;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
@@ -13,7 +13,9 @@ use tenure_front::metrics::Reading;
 use tenure_front::{Backend, Batch, BriefRead, Credentials, Front, Heat, Operation};
 use tenure_host::{Instant, Stream, sleep, spawn, timeout};
 use tenure_orders::news::{Listening, News, WantedEvents};
-use tenure_orders::{Answer, Answered, Layout, NodeId, Order, PartitionId, handshake, login};
+use tenure_orders::{
+    Answer, Answered, Attribution, Layout, NodeId, Order, PartitionId, Served, handshake, login,
+};
 use tenure_owner::{Neighbour, Owner, Trust};
 use tenure_pool::{Leases, Pool};
 use tenure_resp::Request;
@@ -22,7 +24,7 @@ use tenure_store::Store;
 use crate::common::{Setup, callee};
 use crate::gateways::Gateways;
 use crate::holder::StoreHolder;
-use crate::{readings, routes};
+use crate::{demand, readings, routes};
 
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
 /// Once one loss is known, the others are waited for only so that the front judges them all at once.
@@ -34,6 +36,7 @@ pub struct Node {
     pub owner: Rc<Owner<OwnFront>>,
     pub control: Control,
     pub gateways: Rc<Gateways>,
+    nodes_needed: Rc<Cell<f64>>,
 }
 
 /// Joins the cluster.
@@ -71,7 +74,9 @@ pub fn start(setup: Rc<Setup>, pool: Pool) -> Result<(Rc<Node>, Rc<Front>), Addr
         login_salt: process.id(),
     };
     let gateways = Gateways::new(owner.clone(), control.clone(), pool.clone());
-    let node = Rc::new(Node { setup, pool, owner, control, gateways });
+    let nodes_needed = Rc::new(Cell::new(0.0));
+    spawn(demand::follow(nodes_needed.clone(), config.threads));
+    let node = Rc::new(Node { setup, pool, owner, control, gateways, nodes_needed });
     let view = node.control.view();
     let front = tenure_front::start(front_config, routes::of(&view), heat, node.clone());
     node.owner.neighbour.0.get_or_init(|| Rc::downgrade(&front));
@@ -92,11 +97,15 @@ impl Neighbour for OwnFront {
     type Ordered = Operation;
 
     fn settle(&self, batch: &mut Vec<Answered<Operation>>) {
-        tenure_front::settle_batch(&self.get(), batch);
+        let front = self.get();
+        tenure_front::weigh_answers(&front, batch);
+        tenure_front::settle_batch(&front, batch);
     }
 
     fn settle_gets(&self, batch: &mut Vec<BriefRead>) {
-        tenure_front::settle_gets(&self.get(), batch);
+        let front = self.get();
+        tenure_front::weigh_gets(&front, batch);
+        tenure_front::settle_gets(&front, batch);
     }
 
     fn spell_out(&self, get: BriefRead) -> Box<Operation> {
@@ -128,6 +137,22 @@ impl Neighbour for OwnFront {
         let heat = &self.get().heat;
         heat.note_visit();
         key.inspect(|key| heat.count(slot, key, is_read));
+    }
+
+    #[inline(always)]
+    fn note_served(
+        &self,
+        served: Served<'_>,
+        taken_at: Instant,
+        trust: Trust,
+        whose: impl FnOnce() -> Attribution,
+    ) {
+        tenure_front::note_served(&self.get(), served, taken_at, trust == Trust::Gateway, whose);
+    }
+
+    #[inline]
+    fn wants_costs(&self) -> bool {
+        self.get().costs.are_wanted()
     }
 
     async fn relay(&self, order: &Order) -> Answer {
@@ -191,7 +216,7 @@ impl Backend for Node {
 
     fn confirm_partitions(&self, known: u64) -> LocalBoxFuture<'_, bool> {
         Box::pin(async move {
-            let (store, is_confirmed) = (&self.owner.store, std::cell::Cell::new(false));
+            let (store, is_confirmed) = (&self.owner.store, Cell::new(false));
             let confirm = |partition| store.confirm(partition).map(|is| is_confirmed.update(|was| was || is));
             let loss = async {
                 store.changed().until(|| store.losses() != known).await;
@@ -265,6 +290,10 @@ impl Backend for Node {
 
     fn suspect(&self, node: NodeId) {
         self.control.suspect(tenure_control::NodeId(node.0));
+    }
+
+    fn nodes_needed(&self) -> Option<f64> {
+        Some(self.nodes_needed.get())
     }
 
     fn readings(&self) -> Vec<Reading> {

@@ -20,7 +20,7 @@ pub fn read(node: &Node) -> Vec<Reading> {
     let unreachable = pool.members().into_iter().filter(|&member| pool.failure(member).is_some()).count();
     let capacity = store.pool_capacity_bytes;
     let rows = [
-        ("Clients", Gauge, "gateway_connections", node.gateways.connections.get() as u64, "Open connections of gateways"),
+        ("Clients", Gauge, "gateway_connections", node.owner.neighbour.get().gateways.count() as u64, "Open connections of gateways"),
         ("Stats", Counter, "keyspace_hits", node.owner.lookups[1].get(), "Keys that reads found"),
         ("Stats", Counter, "keyspace_misses", node.owner.lookups[0].get(), "Keys that reads did not find"),
         ("Stats", Counter, "expired_keys", store.expired_keys, "Keys deleted at their deadlines"),

@@ -50,6 +50,8 @@ pub struct SlotRange {
 pub struct ClientOptions {
     /// For connecting, and for each read and write.
     pub timeout: Duration,
+    /// `None` for the default one.
+    pub user: Option<String>,
     pub password: Option<String>,
     pub source: Option<IpAddr>,
     /// Set to use TLS.
@@ -58,7 +60,7 @@ pub struct ClientOptions {
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(10), password: None, source: None, trust: None }
+        Self { timeout: Duration::from_secs(10), user: None, password: None, source: None, trust: None }
     }
 }
 
@@ -83,7 +85,9 @@ impl Client {
                 ensure!(!requires_tls(error.as_bytes()), "{address} requires TLS; give --tls-ca");
             }
             // The reply is not shown: a server that does not know AUTH would quote the password.
-            let reply = client.call(&["AUTH", password])?;
+            let reply = client.call(&Vec::from_iter(
+                ["AUTH"].into_iter().chain(options.user.as_deref()).chain([&**password]),
+            ))?;
             ensure!(matches!(reply, Reply::Status(_)), "{address} did not accept the password");
         }
         Ok(client)

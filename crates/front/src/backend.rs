@@ -62,5 +62,9 @@ pub trait Backend {
     /// A new connection to the node was refused.
     fn suspect(&self, node: NodeId);
 
+    /// Its share of those that the cluster's load needs, if it is a node.
+    fn nodes_needed(&self) -> Option<f64> {
+        None
+    }
     fn readings(&self) -> Vec<Reading>;
 }

@@ -21,7 +21,12 @@ const NUMBER_MASK: u64 = (1 << Command::NUMBER_BITS) - 1;
 impl Timing {
     #[inline]
     pub fn begin(command: &'static Command) -> Timing {
-        Timing(latest_reading().0 & !NUMBER_MASK | u64::from(command.number()))
+        Timing::since(latest_reading(), command)
+    }
+
+    #[inline]
+    pub fn since(began: Instant, command: &'static Command) -> Timing {
+        Timing(began.0 & !NUMBER_MASK | u64::from(command.number()))
     }
 
     /// For a step of a command, which is not counted.

@@ -49,10 +49,11 @@ pub use heat::Heat;
 pub use leaving::{LONGEST_LINGER, linger};
 pub use news::{hear, room_for_news, tell_owner};
 pub use operation::{Batch, BriefRead, Operation};
-pub use replies::{settle_batch, settle_gets, spell_out};
+pub use replies::{note_served, settle_batch, settle_gets, spell_out, weigh_answers, weigh_gets};
 pub use routing::{follow_presences, follow_routes, relay};
 pub use serving::{accept, retire_all, turn_all_away};
 pub use state::Front;
+pub use state::costs::LONGEST_LOOK;
 pub use state::placement::Presence;
 
 /// Starts a front's standing tasks on this thread's runtime. It has no clients until it [`accept`]s some.

@@ -44,17 +44,25 @@ pub struct Report {
     readings: Vec<Reading>,
     histograms: Vec<Histogram>,
     busy_seconds: f64,
+    nodes_needed: Option<f64>,
 }
 
 pub fn report(front: &Front) -> Report {
     let (readings, histograms) = (read(front), front.latencies.read());
-    Report { thread: front.config.thread, readings, histograms, busy_seconds: time_busy().as_secs_f64() }
+    Report {
+        thread: front.config.thread,
+        readings,
+        histograms,
+        busy_seconds: time_busy().as_secs_f64(),
+        nodes_needed: front.backend.nodes_needed(),
+    }
 }
 
 pub fn exposition(mut reports: Vec<Report>) -> String {
     reports.sort_by_key(|report| report.thread);
     let busy =
         Vec::from_iter(reports.iter().map(|it| (format!("{{worker=\"{}\"}}", it.thread), it.busy_seconds)));
+    let nodes_needed: Option<f64> = reports.iter().map(|report| report.nodes_needed).sum();
     let Report { readings, histograms, .. } = reports.into_iter().reduce(add).expect("a process has a node");
     let mut text: String = readings.iter().map(Reading::exposition).collect();
     let histograms = Vec::from_iter(of_used_commands(histograms));
@@ -78,6 +86,11 @@ pub fn exposition(mut reports: Vec<Report>) -> String {
         "Time that a front would have needed had it been saturated",
         busy,
     );
+    text.extend(nodes_needed.map(|share| {
+        let help =
+            "This process's share of the compute processes that the load needs. Run as many as the sum";
+        monitoring::exposition("tenure_nodes_needed", "gauge", help, [("", format!("{share:.4}"))])
+    }));
     text
 }
 
@@ -139,7 +152,7 @@ pub(crate) fn read(front: &Front) -> Vec<Reading> {
         ("Clients", Counter, "failed_logins", counters.failed_logins.get(), "Wrong passwords"),
         ("Clients", Counter, "login_timeouts", counters.login_timeouts.get(), "Connections closed because they did not log in"),
         ("Clients", Counter, "denied_commands", counters.denied_commands.get(), "NOPERM replies"),
-        ("Stats", Counter, "total_commands_processed", counters.commands.get(), "Requests from clients"),
+        ("Stats", Counter, "total_commands_processed", counters.commands.get(), "Requests from clients and gateways"),
         ("Stats", Counter, "total_net_input_bytes", counters.request_bytes.get(), "Bytes of clients' requests"),
         ("Stats", Counter, "total_net_output_bytes", counters.reply_bytes.get(), "Bytes of their replies"),
         ("Stats", Counter, "busy_microseconds", time_busy().as_micros() as u64, "Time that the thread would have needed had it been saturated"),

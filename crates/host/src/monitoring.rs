@@ -68,7 +68,7 @@ async fn read_request(stream: &Stream) -> io::Result<BytesMut> {
 async fn respond(stream: &Stream, request: &[u8], node: &impl Monitored) -> io::Result<()> {
     let (mut words, ok) = (request.split(|byte| b" ?".contains(byte)), |()| "ok\n".to_owned());
     let (status, body) = match (words.next(), words.next()) {
-        (Some(b"GET"), Some(b"/metrics")) => verdict(node.metrics().await),
+        (Some(b"GET"), Some(b"/metrics")) => verdict(node.metrics().await.map(|text| text + &release())),
         (Some(b"GET"), Some(b"/health")) => verdict(node.health().await.map(ok)),
         (Some(b"GET"), Some(b"/ready")) => verdict(node.readiness().await.map(ok)),
         (Some(b"GET"), _) => ("404 Not Found", "try /metrics, /health or /ready\n".to_owned()),
@@ -80,6 +80,11 @@ async fn respond(stream: &Stream, request: &[u8], node: &impl Monitored) -> io::
         body.len()
     );
     stream.write_all(response.as_bytes()).await
+}
+
+fn release() -> String {
+    let label = concat!("{release=\"", env!("CARGO_PKG_VERSION"), "\"}");
+    exposition("tenure_build_info", "gauge", "Its label is this program's release", [(label, 1)])
 }
 
 fn verdict(answer: Result<String, &str>) -> (&'static str, String) {

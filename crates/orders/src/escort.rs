@@ -6,9 +6,6 @@
 //! ```text
 //! reply     the write's reply | each read's reply | each one's length u32        (or only the store's error)
 //! ```
-//!
-//! S81: a front of version 4 gets a **loose** reply. That has no trailer after any error, and is never [`Escorted::TOO_LONG`]:
-//! such a read's reply is empty. Later fronts read both forms on any channel, since a receipt outlives its owner.
 
 use bytes::{BufMut, Bytes, BytesMut};
 use tenure_commands::Call;
@@ -29,7 +26,7 @@ impl Escorted {
     /// The reply if theirs are longer, or slow to make. The write has not run, nor will the rest of its generation.
     pub const TOO_LONG: &[u8] = b"-TRYAGAIN the write's reads are too long\r\n";
 
-    /// What a receipt has for that. An owner of version 4 repeats it and runs the rest, so the write must not be sent again.
+    /// What a receipt has for that, in the stored format.
     pub const TOO_LONG_RECEIPT: &[u8] =
         b"-ERR the write was put off behind long reads, and its owner changed; it was not applied\r\n";
 
@@ -78,10 +75,6 @@ impl Trailer {
 
     pub fn is_too_long(&self) -> bool {
         self.replies.len() > Escorted::MOST_BYTES
-    }
-
-    pub fn drop_reply(&mut self) {
-        self.replies.truncate(self.ended_bytes);
     }
 
     pub fn end_reply(&mut self) {

@@ -4,12 +4,14 @@
 //! stands in the same queues as any order. If it meets anything but a short string or an absent key, it is **spelt out**
 //! where it stands, and is from then on the order that it would have been.
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 use tenure_commands::Call;
 use tenure_host::Recycled;
 use tenure_resp::{Protocol, Request};
 
-use crate::{Order, Ordered, PartitionId, Strip, Work};
+use crate::{Asked, Order, Ordered, PartitionId, Served, Strip, Work};
 
 type Key = SmallVec<[u8; 40]>;
 
@@ -36,6 +38,11 @@ pub fn key_from(bytes: &[u8], length: usize) -> Key {
 }
 
 impl<R> Get<R> {
+    #[inline]
+    pub fn served(&self, reply_bytes: usize) -> Served<'_> {
+        Served { asked: Asked::Get(&self.key), reply_bytes, is_error: false, spent: Duration::ZERO }
+    }
+
     pub fn spell_out(&self) -> Order {
         let Get { session, generation, slot, partition, protocol, .. } = *self;
         let call = Call::new(Request::from_arguments(&[&b"GET"[..], &self.key])).expect("GET takes any key");

@@ -42,14 +42,9 @@ impl Callee {
 }
 
 pub async fn dial(address: &str, secrets: &Secrets, callee: Callee) -> Result<Stream, Failure> {
-    Ok(negotiate(address, secrets, callee).await?.0)
-}
-
-/// As [`dial`], with the version to speak.
-pub async fn negotiate(address: &str, secrets: &Secrets, callee: Callee) -> Result<(Stream, u16), Failure> {
     let stream = Stream::connect(address)?;
-    let version = timeout(PATIENCE, introduce(&stream, secrets, callee)).await.ok_or(Failure::Silent)??;
-    Ok((stream, version))
+    timeout(PATIENCE, introduce(&stream, secrets, callee)).await.ok_or(Failure::Silent)??;
+    Ok(stream)
 }
 
 async fn introduce(stream: &Stream, secrets: &Secrets, callee: Callee) -> Result<u16, Failure> {

@@ -20,6 +20,7 @@ mod roll;
 mod routes;
 mod scratch;
 mod script_changes;
+mod served;
 pub mod wire;
 mod work;
 
@@ -31,6 +32,7 @@ pub use roll::{Roll, Strip};
 pub use routes::{Layout, Lister, Node, NodeId, PartitionId, Placement, Route, Routes};
 pub use scratch::Scratch;
 pub use script_changes::{ScriptChanges, keep_script};
+pub use served::{Asked, Attribution, Client, Served};
 pub use work::{Following, Listing, Question, Step, Transaction, VERSION_BYTES, Work};
 
 /// A reply up to this long is not counted by itself.

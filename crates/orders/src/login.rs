@@ -33,16 +33,6 @@ pub enum Purpose {
 }
 
 pub async fn dial(address: &str, login: &Login, callee: Callee, purpose: Purpose) -> Result<Stream, Failure> {
-    Ok(negotiate(address, login, callee, purpose).await?.0)
-}
-
-/// As [`dial`], with the version to speak.
-pub async fn negotiate(
-    address: &str,
-    login: &Login,
-    callee: Callee,
-    purpose: Purpose,
-) -> Result<(Stream, u16), Failure> {
     let stream = Stream::connect(address)?;
     let say = async |words: &[&[u8]], reply_bytes| {
         let mut request = BytesMut::new();
@@ -59,8 +49,8 @@ pub async fn negotiate(
             say(&[HELLO, SPOKEN.encode().to_string().as_bytes(), &body], size_of::<u32>()).await?;
         SPOKEN.agree(Versions::decode(theirs.get_u32_le())).ok_or(Failure::WrongVersion)
     };
-    let version = timeout(PATIENCE, introduce).await.ok_or(Failure::Silent)??;
-    Ok((stream, version))
+    timeout(PATIENCE, introduce).await.ok_or(Failure::Silent)??;
+    Ok(stream)
 }
 
 /// What a gateway asks for.

@@ -1,10 +1,12 @@
 //! One order, and its answer.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tenure_commands::{Access, Message};
 use tenure_resp::Protocol;
 
-use crate::{PartitionId, Work};
+use crate::{Asked, PartitionId, Served, Work};
 
 pub struct Order {
     pub work: Work,
@@ -71,6 +73,24 @@ pub struct Made {
     /// What the owner counts for it.
     pub counted_bytes: u32,
     pub messages: Option<Box<Messages>>,
+    /// By all of its executions so far. See [`Served::spent`](crate::Served::spent).
+    pub spent_ns: u32,
+}
+
+impl Made {
+    pub fn add_time(&mut self, time: Duration) {
+        self.spent_ns = self.spent_ns.saturating_add(time.as_nanos().try_into().unwrap_or(u32::MAX));
+    }
+
+    #[inline]
+    pub fn served<'a>(&self, order: &'a Order, reply: &[u8]) -> Served<'a> {
+        Served {
+            asked: Asked::Work(&order.work),
+            reply_bytes: reply.len() + self.long_value.as_ref().map_or(0, |value| value.len()),
+            is_error: !self.has_succeeded && reply.starts_with(b"-"),
+            spent: Duration::from_nanos(self.spent_ns.into()),
+        }
+    }
 }
 
 /// Those of one execution.

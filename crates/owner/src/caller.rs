@@ -5,13 +5,14 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
-use tenure_host::{Recycled, Signal, end_of_turn, hooks};
+use tenure_host::{Instant, Recycled, Signal, end_of_turn, hooks};
 use tenure_orders::gauge::Charge;
 use tenure_orders::news::News;
 use tenure_orders::wire::{Permit, ToFront};
 use tenure_orders::{Answer, Get, Made, Order, PartitionId, Strip};
 
 use crate::fence::Rank;
+use crate::origins::Origins;
 use crate::overtaking::Credit;
 use crate::replies::{CallersReplies, ReplyCharge};
 use crate::window::{Unsent, Window};
@@ -50,6 +51,7 @@ pub struct Remote {
     pub made: Made,
     pub id: u32,
     pub permit: Option<Permit>,
+    pub taken_at: Instant,
     pub caller: Rc<Caller>,
     pub _charge: Charge,
 }
@@ -83,12 +85,12 @@ pub type CallersGet = Recycled<Get<Asker>>;
 pub struct Asker {
     pub caller: Rc<Caller>,
     pub id: u32,
+    pub taken_at: Instant,
     pub charge: Charge,
 }
 
 pub struct Caller {
-    /// Of the protocol.
-    pub version: u16,
+    pub origins: Origins,
     /// Known from its first message, as is the sender of its writes.
     pub rank: OnceCell<Rank>,
     pub sender: Cell<u64>,
@@ -111,9 +113,9 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub fn new(version: u16, replies: CallersReplies, all_outgoing_bytes: Rc<Cell<usize>>) -> Caller {
+    pub fn new(origins: Origins, replies: CallersReplies, all_outgoing_bytes: Rc<Cell<usize>>) -> Caller {
         Caller {
-            version,
+            origins,
             rank: OnceCell::new(),
             sender: Cell::new(0),
             shut_out: ShutOut::default(),

@@ -51,17 +51,16 @@ struct Escort {
     write: Option<Box<Progress>>,
 }
 
-/// Returns how far it came, if it had to stop. To go on, call it with that and the same reply. `is_loose`: see S81.
+/// Returns how far it came, if it had to stop. To go on, call it with that and the same reply.
 #[inline]
 pub fn execute(
     work: &Work,
-    is_loose: bool,
     keys: &mut StoreKeys,
     reply: &mut Reply<'_>,
     progress: Option<Box<Progress>>,
 ) -> Option<Box<Progress>> {
     match work {
-        Work::Escorted(escorted) => return execute_escorted(escorted, is_loose, keys, reply, progress),
+        Work::Escorted(escorted) => return execute_escorted(escorted, keys, reply, progress),
         // Only a sequence makes events.
         Work::Call(call) if call.is_light() && keys.boards.events().are_none() => call.execute(keys, reply),
         Work::Call(call) => {
@@ -104,7 +103,6 @@ pub fn execute(
 #[inline(never)]
 fn execute_escorted(
     escorted: &Escorted,
-    is_loose: bool,
     keys: &mut StoreKeys,
     reply: &mut Reply<'_>,
     progress: Option<Box<Progress>>,
@@ -119,27 +117,20 @@ fn execute_escorted(
         let is_too_long = escort.trailer.is_too_long()
             || !is_whole && escort.slices_of_read == ESCORT_SLICES
             || hooks::provoke("owner: find a write's reads too long");
-        if is_too_long && !is_loose {
+        if is_too_long {
             reply.raw(Escorted::TOO_LONG);
             return None;
-        } else if is_too_long {
-            escort.trailer.drop_reply();
-        }
-        if is_whole || is_too_long {
-            escort.trailer.end_reply();
-            (escort.read, escort.slices_of_read) = Default::default();
-        }
-        if !is_whole {
+        } else if !is_whole {
             return stop(escort);
         }
+        escort.trailer.end_reply();
+        (escort.read, escort.slices_of_read) = Default::default();
     }
-    escort.write = execute(&escorted.write, is_loose, keys, reply, escort.write.take());
+    escort.write = execute(&escorted.write, keys, reply, escort.write.take());
     if escort.write.is_some() {
         return stop(escort);
     }
-    if !(is_loose && reply.is_error()) {
-        reply.raw(&escort.trailer.into_bytes());
-    }
+    reply.raw(&escort.trailer.into_bytes());
     None
 }
 

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use bytes::BytesMut;
 use tenure_host::hooks;
 use tenure_orders::wire::{self, Head, Malformed, Notice, ToOwner};
-use tenure_orders::{Answer, Layout, Listing, Order, Transaction, Work};
+use tenure_orders::{Answer, Client, Layout, Listing, Order, Transaction, Work};
 use tenure_resp::key_slot;
 use tenure_store::Length;
 
@@ -18,7 +18,7 @@ use crate::owner::{Neighbour, Owner};
 
 /// Room for the largest transaction, with its framing.
 const ORDER_BYTES: usize = Transaction::MOST_BYTES / 2 * 3;
-const NOTICE_BYTES: usize = 64;
+const NOTICE_BYTES: usize = Client::MOST_BYTES;
 /// More than the writes that a gateway can have under way.
 const MOST_OWED_WORDS: usize = 64 << 10;
 
@@ -52,7 +52,9 @@ impl<N: Neighbour> Owner<N> {
             _ if is_trusted => true,
             ToOwner::Order { .. } | ToOwner::Unsound { .. } => caller.credit.owed_words() < MOST_OWED_WORDS,
             ToOwner::Notice(Notice::Opening { .. }) => caller.rank.get().is_none(),
-            ToOwner::Notice(Notice::Taken { .. } | Notice::Word { .. } | Notice::Events(_)) => true,
+            ToOwner::Notice(
+                Notice::Taken { .. } | Notice::Word { .. } | Notice::Events(_) | Notice::Client(_),
+            ) => true,
             ToOwner::Notice(Notice::Replaced { .. }) => false,
         };
         if is_allowed { Ok(message) } else { Err(Malformed) }
@@ -66,6 +68,12 @@ impl<N: Neighbour> Owner<N> {
         match self.neighbour.relay(&remote.order).await {
             Answer::Reply(reply) if Length::of(reply.len()).is_none_or(has_room) => {
                 let charge = replies.charge_for(replies.count(reply.len()) as usize);
+                self.note_served(
+                    &remote.caller,
+                    remote.id,
+                    remote.taken_at,
+                    remote.made.served(&remote.order, &reply),
+                );
                 remote.answer(Answer::Reply(reply), charge);
             }
             _ => remote.answer(Answer::Returned, None),

@@ -53,7 +53,9 @@ impl<N: Neighbour> Owner<N> {
         let reply = get.reply.take().expect("one that has no reply is spelt out");
         let charge = get.reader.caller.replies.charge_for(reply.len());
         if get.reader.caller.takes_replies() {
-            get.reader.caller.send_reply(get.reader.id, reply, charge);
+            let Asker { ref caller, id, taken_at, .. } = get.reader;
+            self.note_served(caller, id, taken_at, get.served(reply.len()));
+            caller.send_reply(id, reply, charge);
         } else {
             drop(charge);
             self.answer(spell_out_callers(get), Answer::Reply(Bytes::copy_from_slice(&reply)));
@@ -82,12 +84,13 @@ impl<N: Neighbour> Owner<N> {
 #[inline(never)]
 pub(crate) fn spell_out_callers<N: Neighbour>(get: CallersGet) -> Source<N> {
     hooks::probe("owner: a caller's brief read was spelt out");
-    let (order, Asker { caller, id, charge }) = (get.spell_out(), get.into_inner().reader);
+    let (order, Asker { caller, id, taken_at, charge }) = (get.spell_out(), get.into_inner().reader);
     Source::Caller(Box::new(Remote {
         order,
         made: Default::default(),
         id,
         permit: None,
+        taken_at,
         caller,
         _charge: charge,
     }))

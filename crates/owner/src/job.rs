@@ -4,7 +4,7 @@ use std::rc::{Rc, Weak};
 
 use bytes::{Bytes, BytesMut};
 use tenure_commands::{Access, STRING};
-use tenure_host::{hooks, prefetch, spawn};
+use tenure_host::{hooks, now, prefetch, spawn};
 use tenure_orders::{Answer, Answered, Escorted, Made, Order, Ordered, Work};
 use tenure_resp::{Reply, key_slot};
 use tenure_store::{BUDGET_BYTES, Entry, Keys, Operation, Outcome, Receipt, Refusal, Sending, Share};
@@ -40,16 +40,10 @@ impl<N: Neighbour> Source<N> {
         if let Source::Caller(remote) = self { Some(&remote.caller) } else { None }
     }
 
-    /// S81.
-    #[inline]
-    fn wants_loose_replies(&self) -> bool {
-        matches!(self, Source::Caller(remote) if remote.caller.version < 5)
-    }
-
     /// Whether [`Escorted::TOO_LONG`] makes its front send it again.
     #[inline]
-    fn knows_too_long(&self) -> bool {
-        matches!(self.order().work, Work::Escorted(_)) && !self.wants_loose_replies()
+    fn carries_reads(&self) -> bool {
+        matches!(self.order().work, Work::Escorted(_))
     }
 
     #[inline]
@@ -61,7 +55,7 @@ impl<N: Neighbour> Source<N> {
     }
 
     #[inline]
-    fn made_mut(&mut self) -> &mut Made {
+    pub fn made_mut(&mut self) -> &mut Made {
         match self {
             Source::Neighbour(ordered) => ordered.made_mut(),
             Source::Caller(remote) => &mut remote.made,
@@ -124,6 +118,14 @@ impl<N: Neighbour> Owner<N> {
         match source {
             Source::Neighbour(ordered) => self.answer_neighbour(Answered { ordered, answer }, counted_bytes),
             Source::Caller(remote) => {
+                if let Answer::Reply(reply) = &answer {
+                    self.note_served(
+                        &remote.caller,
+                        remote.id,
+                        remote.taken_at,
+                        remote.made.served(&remote.order, reply),
+                    );
+                }
                 remote.answer(answer, remote.caller.replies.charge_for(counted_bytes as usize))
             }
         }
@@ -141,7 +143,7 @@ impl<N: Neighbour> Owner<N> {
 
     #[inline]
     fn made(&self, source: &Source<N>, reply: Bytes, long_value: Option<Box<Bytes>>) -> Made {
-        if source.knows_too_long() && reply == Escorted::TOO_LONG && !hooks::sabotaged("S25.long") {
+        if source.carries_reads() && reply == Escorted::TOO_LONG && !hooks::sabotaged("S25.long") {
             self.shut_out_of(source).add(source.order());
         }
         let counted_bytes = self
@@ -153,6 +155,7 @@ impl<N: Neighbour> Owner<N> {
             long_value,
             counted_bytes,
             messages,
+            spent_ns: source.made().spent_ns,
         }
     }
 }
@@ -236,7 +239,7 @@ impl<N: Neighbour> Operation for OrderJob<N> {
         self.forget_reply();
         let (source, progress) = (&self.source, keys.resume());
         let Some(owner) = self.owner.upgrade() else { return keys.undo() };
-        let (order, mut long_value) = (source.order(), None);
+        let (order, mut long_value, began) = (source.order(), None, owner.neighbour.wants_costs().then(now));
         if !owner.may_run(source) {
             owner.shut_out_of(source).add(order);
             return keys.undo();
@@ -258,17 +261,11 @@ impl<N: Neighbour> Operation for OrderJob<N> {
                 .encode(order.protocol, |reply| reply.bulk_header(long_value.insert(Box::new(value)).len()))
         } else if let Some(progress) = progress {
             owner.boards.messages.replace(messages_so_far);
-            resume(order, source.wants_loose_replies(), &mut owner.keyspace(keys), progress)
+            resume(order, &mut owner.keyspace(keys), progress)
         } else {
             let mut stopped = None;
             let reply = owner.scratch.encode(order.protocol, |reply| {
-                stopped = execute(
-                    &order.work,
-                    source.wants_loose_replies(),
-                    &mut owner.keyspace(keys),
-                    reply,
-                    None,
-                );
+                stopped = execute(&order.work, &mut owner.keyspace(keys), reply, None);
             });
             match stopped {
                 None => reply,
@@ -276,6 +273,7 @@ impl<N: Neighbour> Operation for OrderJob<N> {
             }
         };
         *self.source.made_mut() = owner.made(source, reply, long_value);
+        began.inspect(|began| self.source.made_mut().add_time(began.elapsed()));
     }
 
     #[inline(always)]
@@ -292,7 +290,8 @@ impl<N: Neighbour> Operation for OrderJob<N> {
         if self.source.made().reply.is_none() {
             return;
         }
-        let Made { counted_bytes, .. } = std::mem::take(self.source.made_mut());
+        let Made { counted_bytes, spent_ns, .. } = std::mem::take(self.source.made_mut());
+        self.source.made_mut().spent_ns = spent_ns;
         if counted_bytes > 0 {
             self.owner
                 .upgrade()
@@ -322,7 +321,7 @@ impl<N: Neighbour> Operation for OrderJob<N> {
     fn reply(&self) -> Option<&Bytes> {
         static TOO_LONG_RECEIPT: Bytes = Bytes::from_static(Escorted::TOO_LONG_RECEIPT);
         let reply = self.source.made().reply.as_ref()?;
-        Some(if reply == Escorted::TOO_LONG && self.source.knows_too_long() {
+        Some(if reply == Escorted::TOO_LONG && self.source.carries_reads() {
             &TOO_LONG_RECEIPT
         } else {
             reply
@@ -331,14 +330,14 @@ impl<N: Neighbour> Operation for OrderJob<N> {
 
     /// S25: the cause may be a read's, so the write is tried again alone.
     fn reply_if_refused(&self) -> Option<&'static [u8]> {
-        self.source.knows_too_long().then_some(Escorted::TOO_LONG)
+        self.source.carries_reads().then_some(Escorted::TOO_LONG)
     }
 
     fn replay(&mut self, receipt: Receipt) {
         self.forget_reply();
         let Some(owner) = self.owner.upgrade() else { return };
         let reply = match receipt {
-            Receipt::Reply(reply) if self.source.knows_too_long() && reply == Escorted::TOO_LONG_RECEIPT => {
+            Receipt::Reply(reply) if self.source.carries_reads() && reply == Escorted::TOO_LONG_RECEIPT => {
                 Escorted::TOO_LONG.into()
             }
             Receipt::Reply(reply) => reply,
@@ -390,14 +389,14 @@ impl<N: Neighbour> OrderJob<N> {
 
 /// Runs a later slice of an execution, whose reply has left the scratch buffer.
 #[cold]
-fn resume(order: &Order, is_loose: bool, keys: &mut StoreKeys, mut progress: Box<Progress>) -> Bytes {
+fn resume(order: &Order, keys: &mut StoreKeys, mut progress: Box<Progress>) -> Bytes {
     let mut output = std::mem::take(&mut progress.reply);
     if output.len() > LONG_REPLY_BYTES && output.capacity() < BUDGET_BYTES {
         // Growing later would copy it all in one step. Pages that stay untouched cost nothing.
         output.reserve(BUDGET_BYTES - output.len());
     }
     let reply = &mut Reply::new(&mut output, order.protocol);
-    match execute(&order.work, is_loose, keys, reply, Some(progress)) {
+    match execute(&order.work, keys, reply, Some(progress)) {
         None => Vec::from(output).into_boxed_slice().into(),
         Some(progress) => suspend(keys.keys, progress, output),
     }

@@ -10,6 +10,7 @@
 //! | `get`, `job`, `listing` | Has the store run a brief read or an order |
 //! | `execution` | Applies its work to its keys |
 //! | `listening`, `posting`, `board`, `bequests` | Tells fronts of messages, and of changes to the keys that their clients wait for |
+//! | `origins` | Counts callers' orders in the node's statistics, and asks who sent them |
 //! | `fence` | Voids the writes that their front may have given up on |
 //! | `replies` | Stops the store from making replies while too many have not left |
 
@@ -28,6 +29,7 @@ mod keyspace;
 mod listening;
 mod listing;
 mod marks;
+mod origins;
 mod overtaking;
 mod owner;
 mod posting;

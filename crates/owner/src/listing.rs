@@ -1,11 +1,13 @@
 //! Orders that name no key.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_commands::type_of;
-use tenure_host::timeout;
+use tenure_host::{now, timeout};
 use tenure_orders::gauge::Charge;
 use tenure_orders::{Answer, Listing, Order, PartitionId, Work};
 use tenure_resp::Protocol;
@@ -21,11 +23,13 @@ pub(crate) const NO_ROOM_FOR_PAGE: Bytes =
     Bytes::from_static(b"-TRYAGAIN the node holds too many replies; nothing was changed\r\n");
 
 impl<N: Neighbour> Owner<N> {
-    pub(crate) async fn list(self: Rc<Self>, source: Source<N>) {
+    pub(crate) async fn list(self: Rc<Self>, mut source: Source<N>) {
         let Order { work: Work::Listing(listing), partition, .. } = source.order() else {
             unreachable!("only listings come here")
         };
-        let answer = match self.answer_listing(*partition, listing).await {
+        let (outcome, spent) = timed(self.answer_listing(*partition, listing)).await;
+        source.made_mut().add_time(spent);
+        let answer = match outcome {
             Ok(answer) => answer,
             Err(ScanError::NotOwner) => Answer::Returned,
             Err(ScanError::Refused(refusal)) => self.answer_to(&refusal),
@@ -111,4 +115,16 @@ impl<N: Neighbour> Owner<N> {
             }
         })
     }
+}
+
+/// With the time that it took of this thread.
+async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {
+    let (mut work, mut spent) = (pin!(work), Duration::ZERO);
+    let outcome = poll_fn(|context| {
+        let (began, poll) = (now(), work.as_mut().poll(context));
+        spent += began.elapsed();
+        poll
+    })
+    .await;
+    (outcome, spent)
 }

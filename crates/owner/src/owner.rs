@@ -5,15 +5,18 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_commands::Message;
-use tenure_host::{TimeSlice, spawn};
+use tenure_host::{Instant, TimeSlice, spawn};
 use tenure_orders::gauge::Gauge;
 use tenure_orders::news::{Listening, News};
-use tenure_orders::{Answer, Answered, Item, Layout, Order, Ordered, PartitionId, Roll, Scratch};
+use tenure_orders::{
+    Answer, Answered, Attribution, Item, Layout, Order, Ordered, PartitionId, Roll, Scratch, Served,
+};
 use tenure_resp::Value;
 use tenure_store::{Length, Store};
 
 use crate::caller::ShutOut;
 use crate::fence::Fences;
+use crate::gateways::Trust;
 use crate::get::{GetOf, Job};
 use crate::job::Source;
 use crate::listening::Boards;
@@ -48,6 +51,16 @@ pub trait Neighbour: 'static {
     fn note_replaced(&self, plan_version: u64);
     /// A gateway's order counts as a client's request.
     fn note_request(&self, slot: u16, key: Option<&[u8]>, is_read: bool);
+    /// S220, for a caller's order.
+    fn note_served(
+        &self,
+        served: Served<'_>,
+        taken_at: Instant,
+        trust: Trust,
+        whose: impl FnOnce() -> Attribution,
+    );
+    /// Whether executions are to be timed.
+    fn wants_costs(&self) -> bool;
     /// Asks the owner of a hot key, as for a client of this relay.
     fn relay(&self, order: &Order) -> impl Future<Output = Answer>;
 }

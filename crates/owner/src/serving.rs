@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::select;
-use tenure_host::{Instant, Recycled, Stream, hooks, now, sleep, spawn};
+use tenure_host::{Instant, Recycled, Stream, hooks, latest_reading, now, sleep, spawn};
 use tenure_orders::gauge::Size;
 use tenure_orders::link::{PULSE, Reader, SILENCE_PATIENCE, Writer};
 use tenure_orders::wire::{self, Head, Malformed, Notice, Permit, ToFront, ToOwner};
@@ -17,6 +17,7 @@ use crate::caller::{Asker, Caller, CallersGet, Remote};
 use crate::gateways::Trust;
 use crate::get::spell_out_callers;
 use crate::job::Source;
+use crate::origins::Origins;
 use crate::owner::{Neighbour, Owner};
 
 /// Orders may wait their turn for any time, so their front hears this often that the owner runs.
@@ -29,7 +30,8 @@ const LONGEST_RUN: usize = 32;
 impl<N: Neighbour> Owner<N> {
     /// For a caller that has passed the handshake. Returns when it is gone.
     pub async fn serve(self: &Rc<Self>, stream: &Stream, trust: Trust, version: u16) {
-        let caller = Rc::new(Caller::new(version, self.replies.add_caller(), self.outgoing_bytes.clone()));
+        let origins = Origins::new(stream, trust, version);
+        let caller = Rc::new(Caller::new(origins, self.replies.add_caller(), self.outgoing_bytes.clone()));
         let (read, write) = (pin!(self.read(&caller, stream, trust)), pin!(self.write(&caller, stream)));
         let carry = async { select(write, read).await.factor_first().0 };
         let Err(failure) = select(pin!(carry), pin!(self.notice_stop(&caller))).await.factor_first().0;
@@ -96,6 +98,7 @@ impl<N: Neighbour> Owner<N> {
                     caller.credit.note_word(is_wanted);
                     self.waiting.changed.notify();
                 }
+                ToOwner::Notice(Notice::Client(client)) => caller.origins.note_answer(client),
                 ToOwner::Notice(Notice::Events(wanted)) => self.want_events(wanted),
                 ToOwner::Notice(Notice::Replaced { plan_version }) => {
                     self.neighbour.note_replaced(plan_version)
@@ -118,7 +121,12 @@ impl<N: Neighbour> Owner<N> {
             && !hooks::provoke("owner: end a run of orders")
         {
             taken += 1;
-            let asker = |id| Asker { caller: caller.clone(), id, charge: self.orders.take(OPERATION_BYTES) };
+            let asker = |id| Asker {
+                caller: caller.clone(),
+                id,
+                taken_at: latest_reading(),
+                charge: self.orders.take(OPERATION_BYTES),
+            };
             if let Some((get, rest)) = wire::split_get(reader.at_hand(), self.layout, asker) {
                 reader.skip(reader.at_hand().len() - rest.len());
                 self.take_get(trust, Recycled::with(|| get));
@@ -175,8 +183,15 @@ impl<N: Neighbour> Owner<N> {
         (id, order, permit): (u32, Order, Option<Permit>),
     ) {
         let _charge = self.orders.take(head.bytes + OPERATION_BYTES + order.work.bookkeeping_bytes());
-        let remote =
-            Box::new(Remote { order, made: Default::default(), id, permit, caller: caller.clone(), _charge });
+        let remote = Box::new(Remote {
+            order,
+            made: Default::default(),
+            id,
+            permit,
+            taken_at: latest_reading(),
+            caller: caller.clone(),
+            _charge,
+        });
         let (is_served, Order { work, slot, .. }) = (self.is_served(remote.order.partition), &remote.order);
         if trust == Trust::Gateway {
             let key = (work.key_count() > 0 && !work.is_keyless()).then(|| work.key(0));

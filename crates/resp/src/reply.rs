@@ -23,12 +23,6 @@ impl<'a> Reply<'a> {
         Reply { output, protocol }
     }
 
-    /// Whether what has been written begins with an error.
-    #[inline]
-    pub fn is_error(&self) -> bool {
-        self.output.starts_with(b"-")
-    }
-
     pub fn protocol(&self) -> Protocol {
         self.protocol
     }

@@ -40,7 +40,7 @@ def open_channels(cluster, node, purpose, count):
     body = b"".join(int(info[name][:32], 16).to_bytes(16, "little") for name in ["pool_id", "run_id"])
     for _ in range(count):
         channel = cluster.lab.cleanup.enter_context(socket.create_connection(node.listen))
-        channel.sendall(b"*3\r\n$11\r\nTENURE.PEER\r\n$1\r\n4\r\n$33\r\n%b%c\r\n" % (body, purpose))
+        channel.sendall(b"*3\r\n$11\r\nTENURE.PEER\r\n$1\r\n5\r\n$33\r\n%b%c\r\n" % (body, purpose))
         expect(channel.recv(5)[:1], b"+", "the answer to a gateway's hello")
         if purpose == ORDERS:
             channel.sendall(struct.pack("<IB", 33, OPENING) + os.urandom(32))

@@ -14,7 +14,7 @@ use slab::Slab;
 use tenure_host::{Instant, Signal, end_of_turn, timeout};
 use tenure_orders::link::WINDOW_BYTES;
 use tenure_orders::wire::{self, Notice};
-use tenure_orders::{Answer, OPERATION_BYTES, PartitionId, Work};
+use tenure_orders::{Answer, Client, OPERATION_BYTES, PartitionId, Work};
 
 use self::escorting::Detention;
 use self::numbers::Numbers;
@@ -253,6 +253,13 @@ impl Channel {
             Waiter::One(write) if write.order.writes() => Some(look(write)),
             _ => None,
         }
+    }
+
+    pub fn client_of(&self, id: u32) -> Option<Client> {
+        Some(match &self.pending.borrow().get(id as usize)?.waiter {
+            Waiter::Brief(get) => get.reader.connection.client(),
+            waiter => waiter.operations()[0].client()?.client(),
+        })
     }
 
     /// Of each order that awaits its answer: its partition, and the bytes of its request.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tenure_host::Instant;
+use tenure_orders::Client;
 use tenure_resp::Protocol;
 
 use super::Connection;
@@ -10,6 +11,11 @@ use super::Connection;
 impl Connection {
     pub fn idleness(&self, now: Instant) -> Duration {
         now - self.latest.get().began().max(self.opened)
+    }
+
+    pub fn client(&self) -> Client {
+        let session = self.session.borrow();
+        Client::new(self.ends.remote, session.user_name(), &session.name)
     }
 
     pub fn describe(&self, now: Instant) -> String {

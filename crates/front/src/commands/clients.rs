@@ -121,9 +121,12 @@ fn text(word: &[u8]) -> Option<String> {
 }
 
 pub async fn list(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
-    let filter = Filter::default().parse(front, connection, &subcommand(call.request()).1)?;
-    let now = now();
-    let text = String::from_iter(filter.select(front).iter().map(|each| each.describe(now)));
+    let (words, now) = (subcommand(call.request()).1, now());
+    let filter = Filter::default().parse(front, connection, &words)?;
+    let mut text = String::from_iter(filter.select(front).iter().map(|each| each.describe(now)));
+    if words.is_empty() {
+        text += &front.gateways.describe(now);
+    }
     Ok(encode(front, connection, |reply| reply.verbatim(&text)))
 }
 

@@ -9,8 +9,9 @@ use tenure_resp::{ParseError, Request};
 
 use super::common::{OK, Replied, encode, is, reject};
 use super::{
-    access, acl, blocking, checking, clients, cluster, cluster_scan, databases, functions, keyed, keyspace,
-    latency, listing, pages, pipelines, scripts, server, session, spanning, subscribing, transaction, watch,
+    access, acl, blocking, checking, clients, cluster, cluster_scan, costs, databases, functions, keyed,
+    keyspace, latency, listing, pages, pipelines, scripts, server, session, spanning, subscribing,
+    transaction, watch,
 };
 use crate::client::{Connection, Role};
 use crate::latency::Timing;
@@ -183,6 +184,7 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
         Latency => latency::answer(front, connection, request),
         SlowLog => server::slow_log(front, connection, request),
         Hot => return defer(front, connection, call, server::hot),
+        Costs => return defer(front, connection, call, costs::report),
         DbSize => return defer(front, connection, call, keyspace::count),
         FlushAll => {
             let client = connection.clone();

@@ -8,6 +8,7 @@ mod clients;
 mod cluster;
 mod cluster_scan;
 mod common;
+mod costs;
 mod databases;
 mod dispatch;
 mod functions;

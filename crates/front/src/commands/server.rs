@@ -146,6 +146,8 @@ pub async fn info(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
         ("Replication", "connected_slaves", "0".to_owned()),
         ("Cluster", "cluster_enabled", u8::from(has_map).to_string()),
     ];
+    fields
+        .extend(front.backend.nodes_needed().map(|share| ("Cluster", "nodes_needed", format!("{share:.4}"))));
     let readings = metrics::read(front);
     fields.extend(readings.iter().map(|reading| (reading.section, reading.name, reading.value.to_string())));
     if let Some(keys) = readings.iter().find(|reading| reading.name == "checkpointed_keys") {
@@ -210,8 +212,8 @@ pub fn slow_log(front: &Front, connection: &Connection, request: &Request) -> By
                 .for_each(|number| reply.integer(number as i64));
             reply.array(entry.arguments.len());
             entry.arguments.iter().for_each(|argument| reply.bulk(argument));
-            reply.bulk(&entry.address);
-            reply.bulk(&entry.client_name);
+            reply.bulk(entry.client.borrow().address.to_string());
+            reply.bulk(&entry.client.borrow().name);
         }
     })
 }

@@ -34,13 +34,13 @@ pub async fn dial(front: &Front, channel: &Channel, node: NodeId, address: &str)
     let mut reached = false;
     let converse = async {
         let callee = Callee { pool: front.layout.pool_id, node };
-        let (stream, version) = match &front.config.credentials {
-            Credentials::Node(secrets) => handshake::negotiate(address, secrets, callee).await?,
-            Credentials::Gateway(login) => login::negotiate(address, login, callee, Purpose::Orders).await?,
+        let stream = match &front.config.credentials {
+            Credentials::Node(secrets) => handshake::dial(address, secrets, callee).await?,
+            Credentials::Gateway(login) => login::dial(address, login, callee, Purpose::Orders).await?,
         };
         reached = true;
         let send = try_join3(
-            sending::send(front, channel, &stream, version),
+            sending::send(front, channel, &stream),
             sending::vouch(front, channel),
             sending::pulse(channel),
         );

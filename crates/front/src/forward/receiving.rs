@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use tenure_host::{Stream, now, prefetch, timeout};
 use tenure_orders::gauge::Charge;
 use tenure_orders::link::{Reader, WINDOW_BYTES, long_bytes};
-use tenure_orders::wire::{self, Head, ToFront};
+use tenure_orders::wire::{self, Head, Notice, ToFront};
 use tenure_orders::{Answer, Answered, FREE_REPLY_BYTES, Failure, NodeId, PartitionId, Strip};
 
 use crate::channel::Channel;
@@ -63,6 +63,7 @@ pub async fn receive(
                 }
             }
             ToFront::News(news) => hear(front, Some(node), *news),
+            ToFront::Whose { id } => channel.notify(Notice::Client(channel.client_of(id).map(Box::new))),
             ToFront::Doubt { id } => {
                 front.counters.doubted_writes.add();
                 channel.doubted.borrow_mut().push((id, channel.with_write(id, |write| write.serial)));

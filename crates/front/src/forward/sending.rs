@@ -14,12 +14,7 @@ use crate::replies::spell_out;
 use crate::routing::is_given_up;
 use crate::state::Front;
 
-pub async fn send(
-    front: &Front,
-    channel: &Channel,
-    stream: &Stream,
-    version: u16,
-) -> Result<Infallible, Failure> {
+pub async fn send(front: &Front, channel: &Channel, stream: &Stream) -> Result<Infallible, Failure> {
     // The owner may have no room for orders. It is given up if it falls silent.
     let (mut batch, mut writer) = (Vec::new(), Writer::new(stream, None));
     let put_notices = |writer: &mut Writer<'_>| {
@@ -52,7 +47,7 @@ pub async fn send(
             channel.leave(id, |operation, question| {
                 let permit = operation.order.writes().then(|| prepare_write(front, channel, operation));
                 let work = question.unwrap_or(&operation.order.work);
-                wire::put_order(&mut writer.output, id, &operation.order, work, permit, version);
+                wire::put_order(&mut writer.output, id, &operation.order, work, permit);
             });
             if writer.is_full() {
                 writer.flush(&[]).await?;

@@ -12,4 +12,4 @@ pub use covers::answer_from_cover;
 pub use gets::{settle_gets, spell_out};
 pub use operations::{conclude, not_sent, settle_batch, settle_forwarded};
 pub use refusals::{bar, refuse};
-pub use timing::note_latency;
+pub use timing::{note_latency, note_served, weigh_answers, weigh_gets};

@@ -2,10 +2,12 @@
 
 pub mod catalog;
 pub mod channels;
+pub mod costs;
 pub mod counters;
 pub mod doubts;
 mod entrance;
 pub mod feeds;
+mod gateways;
 pub mod lanes;
 mod last_writes;
 pub mod maps;
@@ -29,10 +31,12 @@ use tenure_users::Denial;
 
 use self::catalog::CatalogCopy;
 use self::channels::Channels;
+use self::costs::Costs;
 use self::counters::Counters;
 use self::doubts::Doubts;
 use self::entrance::Entrance;
 use self::feeds::Feeds;
+use self::gateways::Gateways;
 use self::lanes::Lanes;
 use self::last_writes::LastWrites;
 use self::maps::Maps;
@@ -81,6 +85,8 @@ pub struct Front {
     pub(crate) counters: Counters,
     pub(crate) latencies: Latencies,
     pub(crate) slow_log: SlowLog,
+    pub costs: Costs,
+    pub gateways: Gateways,
     /// S91: shared by all long checks of names against users' rules.
     pub(crate) matching: TimeSlice,
     scratch: Scratch,
@@ -115,6 +121,8 @@ impl Front {
             counters: Counters::default(),
             latencies: Latencies::default(),
             slow_log: SlowLog::new(config.slowlog_threshold),
+            costs: Costs::default(),
+            gateways: Gateways::default(),
             matching: TimeSlice::default(),
             scratch: Scratch::default(),
             config,

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tenure_host::{Instant, latest_reading};
+use tenure_orders::Attribution;
 use tenure_resp::Request;
 
 pub const MOST_ENTRIES: usize = 128;
@@ -19,8 +20,7 @@ pub struct Entry {
     pub unix_seconds: u64,
     pub microseconds: u64,
     pub arguments: Vec<Vec<u8>>,
-    pub address: String,
-    pub client_name: String,
+    pub client: Attribution,
 }
 
 pub struct SlowLog {

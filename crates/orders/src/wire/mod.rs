@@ -20,8 +20,8 @@ pub use self::to_owner::{
     Notice, Permit, ToOwner, decode_to_owner, put_get, put_notice, put_order, split_get,
 };
 
-/// They differ in the reply to [`Escorted`](crate::Escorted) work, and in whether a transaction repeats a script's text.
-pub const SPOKEN: Versions = Versions { oldest: 4, newest: 5 };
+/// Only a front of version 6 is asked [whose](ToFront::Whose) an order is.
+pub const SPOKEN: Versions = Versions { oldest: 5, newest: 6 };
 /// S57: those of a client, with room for what a front adds: a database's prefix on each key, or a word of its own.
 pub const REQUEST_LIMITS: Limits = Limits {
     request_bytes: Limits::DEFAULT.request_bytes + 32 * Limits::DEFAULT.arguments,

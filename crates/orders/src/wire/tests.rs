@@ -8,7 +8,8 @@ use tenure_scripts::{Eval, Source};
 
 use super::*;
 use crate::{
-    Answer, Following, Get, Layout, Listing, Order, Question, Sending, Step, Transaction, Work, key_from,
+    Answer, Client, Following, Get, Layout, Listing, Order, Question, Sending, Step, Transaction, Work,
+    key_from,
 };
 
 const LAYOUT: Layout = Layout { pool_id: 1, partitions: 16, copies: 2 };
@@ -62,6 +63,8 @@ fn to_owner() -> Vec<BytesMut> {
         Notice::Taken { bytes: 4, answered_below: 5 },
         Notice::Word { is_wanted: true },
         Notice::Replaced { plan_version: 6 },
+        Notice::Client(None),
+        Notice::Client(Some(Box::new(Client::new("[::1]:7".parse().unwrap(), "billing", "report-job")))),
     ];
     works.map(order).into_iter().chain(notices.map(ToOwner::Notice)).map(encoded_for_owner).collect()
 }
@@ -69,9 +72,7 @@ fn to_owner() -> Vec<BytesMut> {
 fn encoded_for_owner(message: ToOwner) -> BytesMut {
     let mut bytes = BytesMut::new();
     match message {
-        ToOwner::Order { id, order, permit } => {
-            put_order(&mut bytes, id, &order, &order.work, permit, SPOKEN.newest)
-        }
+        ToOwner::Order { id, order, permit } => put_order(&mut bytes, id, &order, &order.work, permit),
         ToOwner::Notice(notice) => put_notice(&mut bytes, &notice),
         ToOwner::Unsound { .. } => panic!("the order was sound"),
     }
@@ -102,7 +103,11 @@ fn every_message_comes_back_the_same_and_only_when_whole() {
         Answer::Unknown,
     ];
     let answers = answers.map(|answer| ToFront::Answer { id: 5, answer });
-    let others = [ToFront::State { clock: Instant(1), arrivals: 2 }, ToFront::Doubt { id: 3 }];
+    let others = [
+        ToFront::State { clock: Instant(1), arrivals: 2 },
+        ToFront::Doubt { id: 3 },
+        ToFront::Whose { id: 4 },
+    ];
     for bytes in answers.into_iter().chain(others).map(encoded_for_front) {
         assert_eq!(encoded_for_front(decode_to_front(body(&bytes)).unwrap()), bytes);
     }
@@ -170,18 +175,18 @@ fn a_damaged_order_is_refused_or_can_be_routed() {
 
 /// S101.
 #[test]
-fn a_transaction_has_each_script_once_and_is_never_too_long_for_an_earlier_owner() {
+fn a_transaction_has_each_script_once() {
     let sources =
         ["a", "b"].map(|letter| Source::new(format!("--{}", letter.repeat(50_000)).as_bytes()).map(Arc::new));
     for command in ["EVALSHA", "EVALSHA_RO"] {
-        let send = |count: usize, version| {
+        let send = |count: usize| {
             let call = Call::new(Request::from_arguments(&[command, "5", "1", "k"])).unwrap();
             let eval =
                 |step: usize| Eval { call: call.clone(), source: sources[step % 2].clone(), rights: None };
             let steps = (0..count).map(|step| Step::Eval(Box::new(eval(step)))).collect();
             let (sent, mut bytes) =
                 (Work::Transaction(Arc::new(Transaction::new(Vec::new(), steps))), BytesMut::new());
-            let kind = work::encode_work(&sent, version, &mut bytes);
+            let kind = work::encode_work(&sent, &mut bytes);
             let (length, taken) = (bytes.len(), work::decode_work(kind, bytes).unwrap());
             assert_eq!((taken.access(), taken.key(0)), (sent.access(), sent.key(0)));
             let Work::Transaction(taken) = taken else { return None };
@@ -189,6 +194,6 @@ fn a_transaction_has_each_script_once_and_is_never_too_long_for_an_earlier_owner
             assert!(taken.steps.len() == count && taken.steps.iter().zip(0..).all(has_its_script));
             Some(length / 100_000)
         };
-        assert_eq!([send(1000, 5), send(100, 4), send(1000, 4)], [Some(1), Some(50), None]);
+        assert_eq!(send(1000), Some(1));
     }
 }

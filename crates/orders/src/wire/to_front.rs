@@ -17,6 +17,7 @@ const BRIEF_REPLY_BYTES: usize = 16 << 10;
 const STATE: u8 = 96;
 const DOUBT: u8 = 97;
 const NEWS: u8 = 98;
+const WHOSE: u8 = 99;
 const REPLY: u8 = 128;
 const REFUSED: u8 = 129;
 const RETURNED: u8 = 130;
@@ -32,6 +33,8 @@ pub enum ToFront {
     State { clock: Instant, arrivals: u64 },
     /// Asks whether this write's client is still there (S22).
     Doubt { id: u32 },
+    /// Asks who sent this order, ahead of its answer (S220).
+    Whose { id: u32 },
     /// Ahead of any answer that was given later.
     News(Box<News>),
 }
@@ -65,6 +68,7 @@ pub fn put_to_front<'a>(output: &mut BytesMut, message: &'a ToFront) -> &'a [u8]
         }
         ToFront::Reply { id, reply } => (REPLY, id, &reply[..]),
         ToFront::Doubt { id } => (DOUBT, id, &[][..]),
+        ToFront::Whose { id } => (WHOSE, id, &[][..]),
         ToFront::Answer { id, answer } => match answer {
             Answer::Reply(reply) => (REPLY, id, &reply[..]),
             Answer::Refused(reply) => (REFUSED, id, &reply[..]),
@@ -96,6 +100,7 @@ pub fn decode_to_front(mut body: BytesMut) -> Result<ToFront, Malformed> {
     let id = body.try_get_u32_le()?;
     let answer = match kind {
         DOUBT => return Ok(ToFront::Doubt { id }),
+        WHOSE => return Ok(ToFront::Whose { id }),
         REPLY => Answer::Reply(body.freeze()),
         REFUSED => Answer::Refused(body.freeze()),
         RETURNED => Answer::Returned,

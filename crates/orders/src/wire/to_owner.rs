@@ -14,7 +14,7 @@ use tenure_resp::{Protocol, SLOT_COUNT};
 use super::work::{GET, decode_work, encode_work};
 use super::{HEAD_BYTES, Malformed, put_message, put_words, split_message};
 use crate::news::WantedEvents;
-use crate::{Get, Layout, Order, Sending, Work, key_from};
+use crate::{Client, Get, Layout, Order, Sending, Work, key_from};
 
 /// Every lower kind is an order's.
 pub(super) const REPLACED: u8 = 64;
@@ -22,6 +22,7 @@ const OPENING: u8 = 65;
 const TAKEN: u8 = 66;
 const WORD: u8 = 67;
 const EVENTS: u8 = 68;
+const CLIENT: u8 = 69;
 
 /// What a front says of a write as it leaves. Its times are by the owner's clock.
 #[derive(Clone, Copy, Default)]
@@ -46,6 +47,8 @@ pub enum Notice {
     Replaced { plan_version: u64 },
     /// The front has subscribers that events may be for (S38).
     Events(WantedEvents),
+    /// Answers the oldest [`ToFront::Whose`] that has no answer yet. An order of the front's own has no client.
+    Client(Option<Box<Client>>),
 }
 
 pub enum ToOwner {
@@ -125,14 +128,7 @@ pub fn split_get<R>(input: &[u8], layout: Layout, reader: impl FnOnce(u32) -> R)
 
 /// `work` stands for the order's own.
 #[inline]
-pub fn put_order(
-    output: &mut BytesMut,
-    id: u32,
-    order: &Order,
-    work: &Work,
-    permit: Option<Permit>,
-    version: u16,
-) {
+pub fn put_order(output: &mut BytesMut, id: u32, order: &Order, work: &Work, permit: Option<Permit>) {
     put_message(output, 0, |output| {
         let Order { generation, slot, session, protocol, sending, .. } = *order;
         let write = sending.zip(permit);
@@ -144,7 +140,7 @@ pub fn put_order(
             output.put_u8(sending.is_repeat.into());
             put_words(output, [permit.arrivals, permit.seen_at.0, permit.young_until.0]);
         }
-        encode_work(work, version, output)
+        encode_work(work, output)
     });
 }
 
@@ -171,6 +167,10 @@ pub fn put_notice(output: &mut BytesMut, notice: &Notice) {
             wanted.put(output);
             EVENTS
         }
+        Notice::Client(ref client) => {
+            client.iter().for_each(|client| client.put(output));
+            CLIENT
+        }
     });
 }
 
@@ -186,6 +186,8 @@ pub fn decode_to_owner(mut body: BytesMut, layout: Layout) -> Result<ToOwner, Ma
         WORD => Notice::Word { is_wanted: body.try_get_u8()? != 0 },
         REPLACED => Notice::Replaced { plan_version: body.try_get_u64_le()? },
         EVENTS => Notice::Events(WantedEvents::take(&mut body)?),
+        CLIENT if body.is_empty() => Notice::Client(None),
+        CLIENT => Notice::Client(Some(Client::take(&mut body)?.into())),
         kind => return decode_order(kind, body, layout),
     }))
 }

@@ -6,7 +6,7 @@
 //! QUESTION:       known? u8 | version u128 | a RESP request
 //! TRANSACTION:    watches u32 | (version u128 | piece)* | step*
 //! step:           0 | piece with a reply, or 1 | piece with a RESP request, or 2 for TIME, or EVAL | as below,
-//!                 or from version 5, AGAIN | piece with a RESP request | an earlier step's number u32
+//!                 or AGAIN | piece with a RESP request | an earlier step's number u32
 //! EVAL:           piece with a RESP request | found? u8 | piece with the script or the error
 //! ESCORTED:       reads u32 | (piece with a RESP request)* | the write's work | its kind u8
 //! SCAN:           from hash u32 | count u32 | filtered? u8 | kind u8
@@ -42,12 +42,8 @@ pub const GET: u8 = 10;
 const ESCORTED: u8 = 32;
 /// A step that runs the script of an earlier one, with the same rights.
 const AGAIN: u8 = 3;
-/// An owner of version 4 ends the channel of a gateway whose order is a little longer than this.
-const REPEATING_BYTES: usize = 23 << 20;
-const REPEATS_TOO_MUCH: &str = "return redis.error_reply('ERR until the owner of its keys is upgraded, a transaction is \
-    limited to 16 MiB with the text of a script for each call')";
 
-pub fn encode_work(work: &Work, version: u16, output: &mut BytesMut) -> u8 {
+pub fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
     match work {
         Work::Eval(eval) => {
             put_eval(output, eval);
@@ -67,7 +63,7 @@ pub fn encode_work(work: &Work, version: u16, output: &mut BytesMut) -> u8 {
             output.put_slice(question.get.request().frame());
             QUESTION
         }
-        Work::Transaction(transaction) => encode_transaction(work, transaction, version, output),
+        Work::Transaction(transaction) => encode_transaction(transaction, output),
         Work::Listing(Listing::Scan { from_hash, count, kind }) => {
             output.put_u32_le(*from_hash);
             output.put_u32_le(*count);
@@ -95,7 +91,7 @@ pub fn encode_work(work: &Work, version: u16, output: &mut BytesMut) -> u8 {
         Work::Escorted(escorted) => {
             output.put_u32_le(escorted.reads.len() as u32);
             escorted.reads.iter().for_each(|read| put_piece(output, read.request().frame()));
-            let kind = encode_work(&escorted.write, version, output);
+            let kind = encode_work(&escorted.write, output);
             output.put_u8(kind);
             ESCORTED
         }
@@ -115,9 +111,9 @@ fn put_eval(output: &mut BytesMut, eval: &Eval) {
     put_piece(output, eval.rights.as_ref().map_or(&[], |rights| rights.as_bytes()));
 }
 
-/// S101: it has each script's text once, if the version allows.
-fn encode_transaction(work: &Work, transaction: &Transaction, version: u16, output: &mut BytesMut) -> u8 {
-    let (start, mut first_steps) = (output.len(), BTreeMap::new());
+/// S101: it has each script's text once.
+fn encode_transaction(transaction: &Transaction, output: &mut BytesMut) -> u8 {
+    let mut first_steps = BTreeMap::new();
     output.put_u32_le(transaction.watched.len() as u32);
     for (key, version) in &transaction.watched {
         output.put_u128_le(*version);
@@ -136,7 +132,7 @@ fn encode_transaction(work: &Work, transaction: &Transaction, version: u16, outp
                 let first =
                     eval.script_name().map_or(number, |name| *first_steps.entry(name).or_insert(number));
                 let has_same_rights = matches!(&transaction.steps[first as usize], Step::Eval(first) if first.rights == eval.rights);
-                if first < number && has_same_rights && version >= 5 {
+                if first < number && has_same_rights {
                     put(AGAIN, eval.call.request().frame());
                     output.put_u32_le(first);
                 } else {
@@ -145,22 +141,8 @@ fn encode_transaction(work: &Work, transaction: &Transaction, version: u16, outp
                 }
             }
         }
-        if version < 5 && output.len() - start > REPEATING_BYTES {
-            output.truncate(start);
-            put_eval(output, &refusal_of(work));
-            return EVAL;
-        }
     }
     TRANSACTION
-}
-
-/// S21: only a store may refuse a write, since another owner may have applied it. So the error comes from a script.
-#[cold]
-fn refusal_of(work: &Work) -> Eval {
-    let command: &[u8] = if work.access() == Access::Read { b"EVAL_RO" } else { b"EVAL" };
-    let words = [command, b"", if work.is_keyless() { b"0" } else { b"1" }, work.key(0)];
-    let call = Call::new(Request::from_arguments(&words)).expect("it is well formed");
-    Eval { call, source: Source::new(REPEATS_TOO_MUCH.as_bytes()).map(Arc::new), rights: None }
 }
 
 pub fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {

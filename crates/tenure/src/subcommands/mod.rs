@@ -4,6 +4,7 @@ mod accept_loss;
 mod add_memory;
 mod check;
 mod compute;
+mod costs;
 mod dev;
 mod gateway;
 mod init;
@@ -35,6 +36,8 @@ pub enum Subcommand {
     Status(status::Args),
     /// Show the same, live
     Top(top::Args),
+    /// Name the keys, commands, users and hosts that cost the cluster most
+    Costs(costs::Args),
     /// Verify the pool's structures and account for its space
     Check(check::Args),
     /// Add a memory node to a running pool
@@ -70,7 +73,7 @@ impl Subcommand {
 
     /// Whether its output is all that it is for, so that it has not failed if the reader stops early.
     pub fn only_shows(&self) -> bool {
-        matches!(self, Subcommand::Status(_) | Subcommand::Top(_))
+        matches!(self, Subcommand::Status(_) | Subcommand::Top(_) | Subcommand::Costs(_))
     }
 
     pub fn run(self) -> Result<ExitCode> {
@@ -82,6 +85,7 @@ impl Subcommand {
             Subcommand::Gateway(args) => gateway::run(args)?,
             Subcommand::Status(args) => status::run(args)?,
             Subcommand::Top(args) => top::run(args)?,
+            Subcommand::Costs(args) => costs::run(args)?,
             Subcommand::Check(args) => check::run(args)?,
             Subcommand::AddMemory(args) => add_memory::run(args)?,
             Subcommand::MoveMemory(args) => move_memory::run(args)?,

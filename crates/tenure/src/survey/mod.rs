@@ -1,7 +1,9 @@
-//! A cluster as seen from outside, for `status` and `top`. Looking changes nothing.
+//! A cluster as seen from outside, for `status`, `top` and `costs`. Looking changes nothing.
 
+mod costs;
 mod counters;
 mod fleet;
+mod questions;
 mod text;
 
 use std::collections::BTreeMap;
@@ -18,6 +20,7 @@ use tenure_pool::{Level, MemberId, Orders, Pool};
 use tenure_tls::Trust;
 
 use self::counters::{Counters, HotKey};
+use self::questions::Questioner;
 
 /// Several beats, so that a worker which shows none in this time is in trouble.
 const BEAT_WINDOW: Duration = Duration::from_millis(500);
@@ -26,9 +29,12 @@ const HOT_SLOTS_SHOWN: usize = 5;
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// A file with the clients' password. Without it, hit rates and hot keys are left out if nodes ask for one
+    /// A file with the password to give to compute nodes, which alone know their requests
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
+    /// The user whose password that is
+    #[arg(long, value_name = "NAME")]
+    user: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -70,6 +76,10 @@ pub struct Survey {
     partitions: Partitions,
     memory_nodes: Vec<MemoryNode>,
     compute_nodes: Vec<ComputeNode>,
+    /// The compute processes that the present load needs. `None` if one has not said what its share is.
+    nodes_needed: Option<u64>,
+    /// Why some compute node's own figures are left out, as when it refuses the login.
+    figures_warning: Option<String>,
     hot_slots: Vec<HotSlot>,
     hot_keys: Vec<HotKey>,
     /// No compute node plans, or one cannot be reached. Any of these makes `ok` false.
@@ -132,12 +142,13 @@ struct HotSlot {
 
 pub struct Surveyor {
     pool: Pool,
+    questioner: Questioner,
     counters: counters::Reader,
 }
 
 impl Surveyor {
     pub fn new(pool: Pool, args: &Args, trust: Option<Trust>) -> Result<Surveyor> {
-        Ok(Surveyor { pool, counters: counters::Reader::new(args.password_file.as_deref(), trust)? })
+        Ok(Surveyor { pool, questioner: Questioner::new(args, trust)?, counters: Default::default() })
     }
 
     /// Hit rates cover the time since the last survey, or at first each node's whole life.
@@ -189,6 +200,8 @@ impl Surveyor {
             },
             memory_nodes,
             compute_nodes: Vec::new(),
+            nodes_needed: None,
+            figures_warning: None,
             hot_slots: Vec::new(),
             hot_keys: Vec::new(),
             fleet_warnings: Vec::new(),
@@ -199,7 +212,15 @@ impl Surveyor {
             Ok(board) => survey.add_board(pool, &board),
             Err(error) => survey.board_error = Some(error.to_string()),
         }
-        survey.hot_keys = self.counters.ask_all(&mut survey.compute_nodes);
+        (survey.hot_keys, survey.figures_warning) =
+            self.counters.ask_all(&self.questioner, &mut survey.compute_nodes);
+        let shares = survey
+            .compute_nodes
+            .iter()
+            .filter(|node| node.is_beating())
+            .map(|node| node.counters.nodes_needed);
+        survey.nodes_needed =
+            shares.reduce(|sum, share| Some(sum? + share?)).flatten().map(|sum| sum.ceil().max(1.0) as u64);
         survey.pool_full = survey.compute_nodes.iter().any(|node| node.counters.pool_full == Some(true));
         survey
     }

@@ -42,6 +42,9 @@ impl Display for Survey {
                 ByteSize(self.exposed_bytes)
             )?,
         }
+        if let Some(needed) = self.nodes_needed {
+            writeln!(formatter, "Compute nodes that this load needs: {needed}")?;
+        }
         if self.pool_full {
             writeln!(formatter, "! the pool is full, so writes get OOM: delete keys, or add memory nodes")?;
         }
@@ -71,6 +74,7 @@ impl Display for Survey {
             .chain(&self.member_warning)
             .chain(&self.fleet_warnings)
             .chain(&self.slow_node_warnings)
+            .chain(&self.figures_warning)
             .chain(&self.board_error)
             .try_for_each(|error| writeln!(formatter, "! {error}"))?;
         // The list that can be long comes last, where a short terminal cuts it.
@@ -79,7 +83,7 @@ impl Display for Survey {
             table("HOT SLOT\tREQUESTS/S\tOWNER\tRELAYS", self.hot_slots.iter().map(slot_row)),
             table("SLOT\tREADS/S\tWRITES/S\tHOT KEY", self.hot_keys.iter().map(key_row)),
             table(
-                "COMPUTE\tSTATE\tTHREADS\tPARTITIONS\tREQUESTS/S\tPOOL/S\tVALUE HITS\tPOINTER HITS\tMOVES IN\tTAKEOVERS",
+                "COMPUTE\tSTATE\tTHREADS\tPARTITIONS\tREQUESTS/S\tPOOL/S\tVALUE HITS\tPOINTER HITS\tMOVES IN\tTAKEOVERS\tRELEASE",
                 self.compute_nodes.iter().map(compute_row),
             ),
         ]
@@ -97,13 +101,14 @@ fn memory_row(node: &MemoryNode) -> String {
 fn compute_row(node: &ComputeNode) -> String {
     let ComputeNode { address, state, threads, partitions, requests_per_second, counters, .. } = node;
     format!(
-        "{address}\t{state}{}\t{threads}\t{partitions}\t{requests_per_second}\t{}\t{}\t{}\t{}\t{}",
+        "{address}\t{state}{}\t{threads}\t{partitions}\t{requests_per_second}\t{}\t{}\t{}\t{}\t{}\t{}",
         if node.planner { ", planner" } else { "" },
         ByteSize(node.pool_bytes_per_second),
         percent(counters.value_hit_rate),
         percent(counters.pointer_hit_rate),
         or_dash(counters.moves_in),
         or_dash(counters.takeovers),
+        or_dash(counters.release.as_ref()),
     )
 }
 

@@ -312,6 +312,6 @@ fn wrong_secrets_are_slowed_to_twenty_a_second() {
     let info = Client::connect(node).unwrap().fields(&["INFO"]).unwrap();
     let id = |name: &str| u128::from_str_radix(&info[name][..32], 16).unwrap();
     let body = [7, id("pool_id"), id("run_id")].map(u128::to_le_bytes);
-    write_request(&mut hello, &[&b"TENURE.PEER"[..], b"4", body.as_flattened()]);
+    write_request(&mut hello, &[&b"TENURE.PEER"[..], b"5", body.as_flattened()]);
     assert!(time_guesses(node, &hello, 17, &[7; 32]) >= least);
 }

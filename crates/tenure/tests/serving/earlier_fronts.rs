@@ -1,4 +1,4 @@
-//! S81: what an owner answers a gateway of each version. The bytes are spelled out, because a released program reads them.
+//! What an owner answers a gateway of each version. The bytes are spelled out, because a released program reads them.
 
 use std::io::{Read, Write};
 
@@ -41,7 +41,7 @@ fn answer_to(cluster: &Cluster, version: &str, sending: Sending, write: &[&str])
         match wire::decode_to_front(body).unwrap() {
             ToFront::State { clock, arrivals } => {
                 let permit = Some(Permit { arrivals, seen_at: clock, young_until: Instant(u64::MAX) });
-                unsent.take().iter().for_each(|it| wire::put_order(&mut output, 0, it, &it.work, permit, 4));
+                unsent.take().iter().for_each(|it| wire::put_order(&mut output, 0, it, &it.work, permit));
             }
             ToFront::Doubt { .. } => wire::put_notice(&mut output, &Notice::Word { is_wanted: true }),
             ToFront::Answer { answer: Answer::Reply(reply), .. } => return reply,
@@ -58,11 +58,9 @@ fn a_write_that_carries_reads_is_answered_in_the_form_of_its_channels_version() 
     assert_eq!(client.call(&format!("SET route {}", "x".repeat(40_000))), ok());
     let not_a_number = "-ERR value is not an integer or out of range\r\n";
     for (sender, (version, write, expected)) in (1..).zip([
-        ("4", ["PERSIST", "name"], ":0\r\n$5\r\nalice\r\n\x0b\0\0\0"),
-        ("4", ["INCR", "name"], not_a_number),
+        ("5", ["PERSIST", "name"], ":0\r\n$5\r\nalice\r\n\x0b\0\0\0"),
         ("5", ["INCR", "name"], &format!("{not_a_number}$5\r\nalice\r\n\x0b\0\0\0")),
         ("5", ["DEL", "route"], "-TRYAGAIN the write's reads are too long\r\n"),
-        ("4", ["DEL", "route"], ":1\r\n\0\0\0\0"),
     ]) {
         let seconds: u64 = client.call("TIME").as_array().unwrap()[0].as_text().unwrap().parse().unwrap();
         for is_repeat in [false, true] {

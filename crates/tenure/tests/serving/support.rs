@@ -207,7 +207,7 @@ pub fn encode(commands: &[impl AsRef<str>]) -> BytesMut {
 /// What a node sends first, to the one with this pool and id.
 pub fn peer_hello(challenge: u128, [pool, node]: [u128; 2]) -> BytesMut {
     let (mut hello, body) = (BytesMut::new(), [challenge, pool, node].map(u128::to_le_bytes));
-    write_request(&mut hello, &[&b"TENURE.PEER"[..], b"4", body.as_flattened()]);
+    write_request(&mut hello, &[&b"TENURE.PEER"[..], b"5", body.as_flattened()]);
     hello
 }
 

@@ -78,7 +78,7 @@ fn a_gateway_that_reads_slowly_holds_up_no_other_user_of_its_key() {
     let (mut client, mut channel, value) =
         (cluster.connect(0), cluster.connect(0).stream, "v".repeat(VALUE_BYTES));
     assert_eq!(client.call(&format!("SET key {value}")), ok());
-    channel.write_all(&hello(client.pool_and_node(), "4")).unwrap();
+    channel.write_all(&hello(client.pool_and_node(), "5")).unwrap();
     channel.read_exact(&mut [0; 5]).unwrap();
     let reads = read_order(0, key_slot(b"key"), &encode(&["GET key"])).repeat(1000);
     channel.write_all(&[message(OPENING, &[7; 32]), reads].concat()).unwrap();

@@ -55,7 +55,7 @@ fn it_needs_a_clients_password_and_not_the_secret_and_makes_nobody_an_admin() {
     assert_eq!(Vec::from_iter(replies.iter().map(error_code)), [None, Some("WRONGPASS"), Some("NOPERM")]);
 
     let mut stranger = Wire::connect(fleet.compute_addresses()[0]);
-    stranger.stream.write_all(&hello([0, 0], "4")).unwrap();
+    stranger.stream.write_all(&hello([0, 0], "5")).unwrap();
     assert_eq!(error_code(&stranger.receive().unwrap()), Some("NOAUTH"));
 }
 
@@ -68,7 +68,7 @@ fn a_message_that_no_client_could_cause_gets_an_error_or_ends_the_channel() {
     // What comes until a read behind it is answered, unless the channel ends.
     let answers_to = |first: &[u8]| {
         let (mut stream, mut input, mut buffer) = (cluster.connect(0).stream, Vec::new(), [0; 256]);
-        stream.write_all(&hello(identity, "4")).unwrap();
+        stream.write_all(&hello(identity, "5")).unwrap();
         stream.read_exact(&mut buffer[..5]).unwrap();
         assert_eq!(buffer[0], b'+');
         _ = stream.write_all(
