@@ -5,7 +5,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use crate::prefetch_beyond;
+use crate::{prefetch, prefetch_beyond};
 
 const FEWEST_PLACES: usize = 8;
 
@@ -59,6 +59,11 @@ impl<T> Carousel<T> {
         self.len -= 1;
         prefetch_beyond(&self.places[number]);
         self.places[number].take().expect("an entry is removed once")
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, number: usize) {
+        self.places.get(number).inspect(|&place| prefetch(place));
     }
 
     #[inline(always)]

@@ -1,6 +1,6 @@
 //! A box for what every request has one of. Its memory is two whole cache lines, from a list of the thread's own.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::ops::{Deref, DerefMut};
@@ -10,16 +10,15 @@ use crate::prefetch;
 
 /// More than a few turns' requests.
 const MOST_SPARE: usize = 8192;
+/// A block is fetched this many takings ahead.
+const LOOKAHEAD: usize = 6;
 
 #[repr(C, align(64))]
-union Block {
-    next: Option<NonNull<Block>>,
-    _room: MaybeUninit<[u8; 128]>,
-}
+struct Block(MaybeUninit<[u8; 128]>);
 
 thread_local! {
-    /// The first, and how many there are. A thread that ends leaves its own behind.
-    static SPARE: Cell<(Option<NonNull<Block>>, usize)> = const { Cell::new((None, 0)) };
+    /// Not linked through the blocks, which have left the processor's cache. A thread that ends leaves its own behind.
+    static SPARE: RefCell<ManuallyDrop<Vec<NonNull<Block>>>> = const { RefCell::new(ManuallyDrop::new(Vec::new())) };
 }
 
 /// Owns a block that holds a `T`. One that would not fit has a box's memory instead.
@@ -58,16 +57,16 @@ fn take_room<T>() -> NonNull<T> {
 
 #[inline(always)]
 fn take_block() -> NonNull<Block> {
-    let (Some(first), count) = SPARE.get() else { return new_block() };
-    // SAFETY: the list owns its blocks, and each names the next.
-    let next = unsafe { first.as_ref().next.inspect(|next| prefetch(next.as_ref())) };
-    SPARE.set((next, count - 1));
-    first
+    SPARE.with_borrow_mut(|spare| {
+        // SAFETY: the list owns its blocks.
+        spare.get(spare.len().wrapping_sub(LOOKAHEAD)).inspect(|later| prefetch(unsafe { later.as_ref() }));
+        spare.pop().unwrap_or_else(new_block)
+    })
 }
 
 #[cold]
 fn new_block() -> NonNull<Block> {
-    Box::leak(Box::new(Block { next: None })).into()
+    Box::leak(Box::new(Block(MaybeUninit::uninit()))).into()
 }
 
 /// # Safety
@@ -79,14 +78,14 @@ unsafe fn give_back<T>(room: NonNull<T>) {
         // SAFETY: it came from such a box.
         return drop(unsafe { Box::from_raw(room.cast::<MaybeUninit<T>>().as_ptr()) });
     }
-    let (mut block, (first, count)) = (room.cast::<Block>(), SPARE.get());
-    if count == MOST_SPARE {
-        // SAFETY: it came from a box.
-        return drop(unsafe { Box::from_raw(block.as_ptr()) });
-    }
-    // SAFETY: nothing else refers to it.
-    unsafe { block.as_mut() }.next = first;
-    SPARE.set((Some(block), count + 1));
+    SPARE.with_borrow_mut(|spare| {
+        if spare.len() < MOST_SPARE {
+            spare.push(room.cast());
+        } else {
+            // SAFETY: it came from a box.
+            drop(unsafe { Box::from_raw(room.cast::<Block>().as_ptr()) });
+        }
+    });
 }
 
 impl<T> Drop for Recycled<T> {
@@ -132,7 +131,7 @@ mod tests {
                 Vec::from_iter((0..2 * MOST_SPARE).map(|at| Recycled::with(|| (at, count.clone()))));
             assert!(all.drain(..100).map(|it| it.into_inner().0).eq(0..100));
             assert!(all.into_iter().map(|it| (*it).0).eq(100..2 * MOST_SPARE));
-            assert_eq!((Rc::strong_count(&count), SPARE.get().1), (1, MOST_SPARE));
+            assert_eq!((Rc::strong_count(&count), SPARE.with_borrow(|spare| spare.len())), (1, MOST_SPARE));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use tenure_host::{Instant, latest_reading, prefetch};
+use tenure_host::{Instant, latest_reading, prefetch, prefetch_beyond};
 use tenure_orders::Order;
 use tenure_resp::SLOT_COUNT;
 
@@ -10,6 +10,9 @@ use crate::marks::{Mark, for_each_mark, meets};
 
 const KEY_BUCKETS: usize = 1 << 15;
 const PARTITIONS_AT: usize = KEY_BUCKETS + 2 * SLOT_COUNT as usize;
+/// Tens of microseconds' work.
+const FILED_AT_ONCE: usize = 1536;
+const LOOKAHEAD: usize = 12;
 
 /// The print of the latest mark, its sender, its time, and the time of the latest that differed in either.
 type Bucket = (u32, u32, u64, u64);
@@ -19,14 +22,14 @@ pub struct RecentWrites(RefCell<Table>);
 
 struct Table {
     buckets: Vec<Bucket>,
-    /// The latest marks, while their buckets are on their way to the processor's cache.
+    /// The latest marks. One at a time, each would wait for its bucket's page to be looked up. Many share those waits.
     unfiled: Vec<(Mark, u32, Instant)>,
 }
 
 impl RecentWrites {
     pub fn new(partitions: u16) -> RecentWrites {
         let buckets = vec![(0, 0, 0, 0); PARTITIONS_AT + 2 * usize::from(partitions)];
-        RecentWrites(RefCell::new(Table { buckets, unfiled: Vec::with_capacity(16) }))
+        RecentWrites(RefCell::new(Table { buckets, unfiled: Vec::with_capacity(FILED_AT_ONCE) }))
     }
 
     /// As the order takes its place among those of its keys.
@@ -48,12 +51,13 @@ impl Table {
         if self.unfiled.len() == self.unfiled.capacity() {
             self.file();
         }
-        prefetch(&self.buckets[place(mark).0]);
-        self.unfiled.push((mark, sender, now));
+        prefetch_beyond(self.unfiled.push_mut((mark, sender, now)));
     }
 
     fn file(&mut self) {
-        for (mark, sender, now) in self.unfiled.drain(..) {
+        let mut marks = self.unfiled.drain(..);
+        while let Some((mark, sender, now)) = marks.next() {
+            marks.as_slice().get(LOOKAHEAD).inspect(|&&(later, ..)| prefetch(&self.buckets[place(later).0]));
             let (bucket, print) = place(mark);
             let (last_print, last_sender, at, earlier) = &mut self.buckets[bucket];
             if (*last_print, *last_sender) != (print, sender) {

@@ -246,7 +246,7 @@ impl<O: Operation> Ownership<O> {
         if !self.stage_receipts(queues) {
             return false;
         }
-        let batch = std::mem::replace(&mut queues.staged, std::mem::take(&mut queues.flying.spare));
+        let batch = std::mem::replace(&mut queues.staged, queues.flying.spares.pop().unwrap_or_default());
         hooks::spend(hooks::Work::Put, batch.writes.len());
         count(&self.pool_work, WORK_OF_A_WRITE * batch.writes.len());
         let (sent_jobs, sheets) = (batch.jobs.len(), batch.writes.len() - other_writes);
@@ -301,7 +301,12 @@ impl<O: Operation> Ownership<O> {
             queues.unconfirmed.note_ends(1);
             queues.receipts.ledger().into_iter().for_each(|ledger| ledger.commit(sheets));
             batch.drain_into(&mut latecomers);
-            queues.flying.spare = batch;
+            queues.flying.spares.push(batch);
+            if queues.flying.batches.is_empty() {
+                // Rewinds the ring to the place that is in the processor's cache.
+                queues.flying.batches.clear();
+                queues.may_have_reachers &= !queues.staged.jobs.is_empty();
+            }
             for job in latecomers {
                 let arrived = job.arrived;
                 self.await_confirmation(partition, queues, job, &mut vouched);

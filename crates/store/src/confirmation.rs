@@ -20,7 +20,8 @@ use crate::ownership::{Finished, Ownership, Queues};
 
 /// One partition's jobs that have been executed, and wrote nothing.
 pub(crate) struct Unconfirmed<O> {
-    pub jobs: VecDeque<Job<O>>,
+    /// Each with when it arrived, since the job itself has usually left the processor's cache.
+    jobs: VecDeque<(Moment, Job<O>)>,
     /// For each batch in flight: this many of the first arrived before it left, and do not depend on it.
     before_batches: Vec<usize>,
     /// The next most likely goes right behind it.
@@ -35,9 +36,23 @@ impl<O> Default for Unconfirmed<O> {
 }
 
 impl<O: Operation> Unconfirmed<O> {
+    pub fn len(&self) -> usize {
+        self.jobs.len()
+    }
+
+    pub fn first(&self) -> Option<&Job<O>> {
+        self.jobs.front().map(|(_, job)| job)
+    }
+
+    pub fn trim(&mut self) {
+        if self.jobs.is_empty() {
+            self.jobs.shrink_to_fit();
+        }
+    }
+
     /// A job that had to load goes ahead of those that arrived meanwhile, or it would wait for their confirmation too.
     fn insert(&mut self, job: Job<O>) {
-        let is_ahead = |other: &Job<O>| other.arrived <= job.arrived;
+        let is_ahead = |&(other, _): &(Moment, Job<O>)| other <= job.arrived;
         let neighbours = [0, 1].map(|step| self.jobs.get(self.last_inserted + step).map(is_ahead));
         let position = match neighbours {
             [Some(true), None | Some(false)] => self.last_inserted + 1,
@@ -46,23 +61,20 @@ impl<O: Operation> Unconfirmed<O> {
         };
         self.last_inserted = position;
         self.before_batches.iter_mut().for_each(|count| *count += usize::from(position < *count));
-        self.jobs.insert(position, job);
+        self.jobs.insert(position, (job.arrived, job));
     }
 
     /// Asks for the confirmation of the first that is left.
     fn release(&mut self, partition: &Partition, finished: &mut Finished<O>) {
-        while let Some(arrived) = self.jobs.front().map(|job| job.arrived).filter(|&at| partition.confirm(at))
-        {
-            while let Some(job) = self.jobs.pop_front_if(|job| job.arrived == arrived) {
-                self.note_gone(1);
-                finished.push(job);
-            }
+        while let Some(&(arrived, _)) = self.jobs.front().filter(|&&(at, _)| partition.confirm(at)) {
+            finished.extend(self.take_first(self.jobs.iter().take_while(|&&(at, _)| at == arrived).count()));
         }
     }
 
     #[inline]
-    fn note_gone(&mut self, gone: usize) {
+    pub fn take_first(&mut self, gone: usize) -> impl Iterator<Item = Job<O>> {
         self.before_batches.iter_mut().for_each(|count| *count = count.saturating_sub(gone));
+        self.jobs.drain(..gone).map(|(_, job)| job)
     }
 
     pub fn note_launch(&mut self) {
@@ -76,15 +88,13 @@ impl<O: Operation> Unconfirmed<O> {
 
     /// Those that arrived by `moment` did so before any of the batches left.
     pub fn put_before_flight(&mut self, moment: Moment) {
-        let earlier = self.jobs.partition_point(|job| job.arrived <= moment);
+        let earlier = self.jobs.partition_point(|&(arrived, _)| arrived <= moment);
         self.before_batches.iter_mut().for_each(|count| *count = earlier.max(*count));
     }
 
     /// Those that arrived before the batch at this position left.
     pub fn take_before(&mut self, position: usize) -> impl Iterator<Item = Job<O>> {
-        let count = self.before_batches[position];
-        self.note_gone(count);
-        self.jobs.drain(..count)
+        self.take_first(self.before_batches[position])
     }
 }
 
@@ -136,11 +146,11 @@ impl<O: Operation> Ownership<O> {
         finished: &mut Finished<O>,
     ) {
         let unconfirmed = &mut queues.unconfirmed;
-        if unconfirmed.jobs.back().is_some_and(|last| last.arrived == job.arrived) {
-            return unconfirmed.jobs.push_back(job);
+        if unconfirmed.jobs.back().is_some_and(|&(last, _)| last == job.arrived) {
+            return unconfirmed.jobs.push_back((job.arrived, job));
         }
         if partition.confirm(job.arrived) || hooks::sabotaged("C12") {
-            if unconfirmed.jobs.front().is_some_and(|first| first.arrived <= job.arrived) {
+            if unconfirmed.jobs.front().is_some_and(|&(first, _)| first <= job.arrived) {
                 unconfirmed.release(partition, finished);
             }
             return finished.push(job);
@@ -164,9 +174,9 @@ impl<O: Operation> Ownership<O> {
             let unconfirmed = &mut queues.unconfirmed;
             if let Some(partition) = self.serving() {
                 unconfirmed.release(partition, finished);
-                if let Some(job) = unconfirmed.jobs.front().filter(|job| Some(job.arrived) <= slow) {
+                if let Some(&(arrived, _)) = unconfirmed.jobs.front().filter(|&&(at, _)| Some(at) <= slow) {
                     hooks::probe("store: a confirmation was slow");
-                    partition.hurry_confirmation(job.arrived);
+                    partition.hurry_confirmation(arrived);
                 }
             }
             is_waiting = !unconfirmed.jobs.is_empty();

@@ -82,10 +82,15 @@ impl<O: Operation> Ownership<O> {
         let cached = self.consult(cache, job, seen);
         if job.access == Access::Read
             && let Some(hash) = job.only_hash()
-            && queues.is_settled_for(job, hash)
+            && job.refusal.is_none()
+            && let is_settled = queues.is_settled(hash)
+            // A hot key nearly always has a pending write, which other sessions' reads may precede.
+            && (is_settled || queues.last_involving(job.session, hash) == Dependency::None)
         {
             match cached.committed(queues, self.number, hash, || job.work.key(0)) {
-                State::Missing => return Err(Delay::Loads(Missing::from_buf_and_len([0; _], 1))),
+                State::Missing if is_settled => {
+                    return Err(Delay::Loads(Missing::from_buf_and_len([0; _], 1)));
+                }
                 State::Known(entry, _) if self.is_surely_alive(job, entry)? && self.echo(job, entry) => {
                     return Ok(Dependency::None);
                 }
@@ -192,7 +197,7 @@ impl<O: Operation> Ownership<O> {
             (&mut **job, Meter::cheap(self.shared.wary_until.get()));
         let precedes = stored.iter().any(|stored| stored.identity.is_none());
         let pending =
-            (!precedes || hooks::sabotaged("S19.pending")).then_some((&queues.staged, &queues.flying));
+            (!precedes || hooks::sabotaged("S19.pending")).then_some((&*queues.staged, &queues.flying));
         let shelf = Shelf { ownership: self, pending, pinned: None, values: cached.values, serial: *serial };
         let mut keys = Keys {
             stored,
@@ -286,6 +291,7 @@ impl<O: Operation> Ownership<O> {
         let dependency = dependency.max(queues.last_reaching_for(&job));
         let dependency = self.issue_receipt(queues, &mut job, dependency);
         job.has_staged = false;
+        queues.may_have_reachers |= dependency != Dependency::None && job.work.may_reach();
         match dependency {
             Dependency::None => self.await_confirmation(partition, queues, job, finished),
             Dependency::Flying => queues.flying.attach(job),

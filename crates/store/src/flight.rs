@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 
+use smallvec::SmallVec;
 use tenure_host::{Instant, hooks};
 use tenure_partition::{KeyHash, Write};
 use tenure_pool::Moment;
@@ -18,7 +19,7 @@ use crate::ownership::{Finished, Queues};
 use crate::room::Charge;
 
 pub(crate) struct Flying<O> {
-    pub batch: Batch<O>,
+    pub batch: Box<Batch<O>>,
     /// The jobs before this position were there when the batch left. The rest, its **latecomers**, only read.
     pub sent_jobs: usize,
     /// How many sheets of receipts it writes.
@@ -41,13 +42,13 @@ pub(crate) struct Flight<O> {
     pub batches: VecDeque<Flying<O>>,
     /// Covers theirs, so that most reads look at none of them.
     filter: Filter,
-    /// An empty one, whose memory the next can use.
-    pub spare: Batch<O>,
+    /// Empty ones, whose memory the next can use.
+    pub spares: SmallVec<[Box<Batch<O>>; 2]>,
 }
 
 impl<O> Default for Flight<O> {
     fn default() -> Self {
-        Flight { batches: VecDeque::new(), filter: Filter::default(), spare: Batch::default() }
+        Flight { batches: VecDeque::new(), filter: Filter::default(), spares: SmallVec::new() }
     }
 }
 
@@ -101,30 +102,35 @@ impl<O: Operation> Flight<O> {
     }
 
     pub fn trim(&mut self) {
-        self.spare.trim();
+        self.spares.truncate(1);
+        self.spares.iter_mut().for_each(|spare| spare.trim());
         self.batches.shrink_to(1);
     }
 }
 
 impl<O: Operation> Queues<O> {
-    /// S31: the jobs that were executed between the last batch's leaving and this one's become its own.
-    fn join(&mut self, position: usize) {
-        let batches = &mut self.flying.batches;
-        let mut jobs = Vec::from_iter(self.unconfirmed.take_before(position));
-        if let Some(earlier) = position.checked_sub(1).map(|earlier| &mut batches[earlier]) {
+    /// S31: takes the jobs that were executed between the last batch's leaving and this one's. They share its fate.
+    fn take_before(&mut self, position: usize, jobs: &mut impl Extend<Job<O>>) {
+        jobs.extend(self.unconfirmed.take_before(position));
+        if let Some(earlier) = position.checked_sub(1).map(|earlier| &mut self.flying.batches[earlier]) {
             let latecomers = earlier.batch.jobs.drain(earlier.sent_jobs..);
             if hooks::sabotaged("S31") { self.held.extend(latecomers) } else { jobs.extend(latecomers) }
         }
-        if !jobs.is_empty() {
-            batches[position].sent_jobs += jobs.len();
-            batches[position].batch.jobs.splice(..0, jobs);
-        }
+    }
+
+    /// Makes them its own.
+    fn join(&mut self, position: usize) {
+        let mut jobs = Vec::new();
+        self.take_before(position, &mut jobs);
+        let flying = &mut self.flying.batches[position];
+        flying.sent_jobs += jobs.len();
+        flying.batch.jobs.splice(..0, jobs);
     }
 
     /// Takes the jobs that share the fate of the first `count` batches.
     pub fn take_sent(&mut self, count: usize, finished: &mut Finished<O>) {
         for position in 0..count.min(self.flying.batches.len()) {
-            self.join(position);
+            self.take_before(position, finished);
             let flying = &mut self.flying.batches[position];
             finished.extend(flying.batch.jobs.drain(..std::mem::take(&mut flying.sent_jobs)));
         }
@@ -133,7 +139,7 @@ impl<O: Operation> Queues<O> {
     /// Holds the jobs that wrote nothing, and were executed after the newest batch left.
     pub fn take_back_readers(&mut self) {
         (0..self.flying.batches.len()).for_each(|position| self.join(position));
-        self.held.append(&mut self.unconfirmed.jobs);
+        self.held.extend(self.unconfirmed.take_first(self.unconfirmed.len()));
         if let Some(newest) = self.flying.batches.back_mut() {
             self.held.extend(newest.batch.jobs.drain(newest.sent_jobs..));
         }

@@ -89,7 +89,7 @@ impl<O: Operation> Ownership<O> {
             .oldest_job()
             .into_iter()
             .chain(queues.lines.jobs())
-            .chain(queues.unconfirmed.jobs.front());
+            .chain(queues.unconfirmed.first());
         let is_old = |tick| self.ticks_since(tick) > STUCK_AFTER;
         let is_held_up = matches!(queues.obstacle, Some(Error::Pool(_)))
             || has_silent_link && jobs.map(|job| job.submitted_tick).any(is_old);
@@ -124,7 +124,7 @@ impl<O: Operation> Ownership<O> {
             let unsent =
                 queues.held.front().into_iter().chain(queues.staged.jobs.first()).chain(queues.lines.jobs());
             let Some(oldest) =
-                unsent.chain(queues.unconfirmed.jobs.front()).map(age).max().or(sent_too_long.then_some(0))
+                unsent.chain(queues.unconfirmed.first()).map(age).max().or(sent_too_long.then_some(0))
             else {
                 return;
             };

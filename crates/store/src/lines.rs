@@ -352,7 +352,7 @@ impl<O: Operation> Ownership<O> {
             }
             return;
         }
-        if queues.has_no_room_for(&job) {
+        if self.has_no_room_for(partition, queues, &job) {
             self.note_reads(&mut job);
             let position = queues.lines.join(job);
             return queues.lines.crowded_out.push_back(queues.lines.waiting[position].lines[0]);
@@ -375,13 +375,12 @@ impl<O: Operation> Ownership<O> {
     /// Fills a fresh batch with the jobs that the last had no room for.
     pub fn admit_crowded_out(self: &Rc<Self>, partition: &Rc<Partition>) {
         self.run_jobs(|queues, finished| {
-            queues.batch_bytes = partition.batch_bytes();
             if queues.bars_puts {
                 // Any of them may be a delete. The puts come back, in the same order.
                 let stirred = queues.lines.crowded_out.drain(..).rev().collect();
                 return self.advance_all(partition, queues, stirred, finished);
             }
-            while queues.staged.bytes < queues.batch_bytes
+            while !self.is_batch_full(partition, queues)
                 && let Some(line) = queues.lines.crowded_out.pop_front()
             {
                 hooks::probe("store: a write waited for room in a batch");
@@ -423,7 +422,7 @@ impl<O: Operation> Ownership<O> {
                 self.delay(partition, queues, position, Delay::Costly);
                 continue;
             }
-            if executed.is_none_or(Executed::writes) && queues.has_no_room_for(job) {
+            if executed.is_none_or(Executed::writes) && self.has_no_room_for(partition, queues, job) {
                 queues.lines.leave_out_values(position, CHEAP_BYTES);
                 queues.lines.crowded_out.push_back(line);
                 continue;

@@ -214,7 +214,14 @@ fn prefetch_ends<O: Operation>(readings: &VecDeque<Reading<O>>) {
         }
     };
     readings.get(1).inspect(|next| next.read.prefetch());
-    readings.get(4).inspect(|&later| prefetch_beyond(later));
+    if let Some(Reading { load: Load { ownership, hash, .. }, .. }) = readings.get(2) {
+        ownership.shared.cache.borrow().values.prefetch_for_offer(ownership.number, hash.full);
+        ownership.queues.borrow().lines.prefetch(*hash);
+    }
+    if let Some(later @ Reading { load, .. }) = readings.get(6) {
+        prefetch_beyond(later);
+        load.ownership.queues.borrow().lines.prefetch_place(load.waiter);
+    }
     at(2, |read| read.work.prefetch());
     at(4, |read| prefetch(&**read));
 }

@@ -71,11 +71,11 @@ pub(crate) struct Queues<O> {
     pub held: VecDeque<Job<O>>,
     pub lines: Lines<O>,
     pub unconfirmed: Unconfirmed<O>,
-    pub staged: Batch<O>,
+    pub staged: Box<Batch<O>>,
     pub flying: Flight<O>,
     pub receipts: Receipts,
-    /// From this many bytes, the staged batch takes no more keys.
-    pub batch_bytes: usize,
+    /// S124: false if no job in a batch may reach, which spares all others a look at those.
+    pub may_have_reachers: bool,
     /// The staged batch takes only tombstones. See [`crate::shortage`].
     pub bars_puts: bool,
     /// Why jobs are waiting, if that is known.
@@ -85,7 +85,7 @@ pub(crate) struct Queues<O> {
 impl<O: Operation> Queues<O> {
     pub fn jobs(&self) -> usize {
         let in_batches = self.staged.jobs.len() + self.flying.jobs();
-        self.held.len() + self.lines.jobs().count() + self.unconfirmed.jobs.len() + in_batches
+        self.held.len() + self.lines.jobs().count() + self.unconfirmed.len() + in_batches
     }
 }
 
@@ -138,10 +138,10 @@ impl<O: Operation> Ownership<O> {
             held: VecDeque::new(),
             lines: Lines::default(),
             unconfirmed: Unconfirmed::default(),
-            staged: Batch::default(),
+            staged: Box::default(),
             flying: Flight::default(),
             receipts: Receipts::Unread,
-            batch_bytes: shared.pool.layout().segment_bytes as usize,
+            may_have_reachers: false,
             bars_puts: false,
             obstacle: None,
         };

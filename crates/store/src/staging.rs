@@ -3,7 +3,7 @@
 use tenure_cache::Values;
 use tenure_collections::{Cause, Expiry};
 use tenure_host::hooks;
-use tenure_partition::Key;
+use tenure_partition::{Key, Partition};
 
 use crate::clock::Origin;
 use crate::execute::Delay;
@@ -157,17 +157,22 @@ impl<O: Operation> Ownership<O> {
         job.has_staged = true;
         true
     }
-}
 
-impl<O: Operation> Queues<O> {
+    /// Whether the staged batch takes no more keys. Only one of over a segment can be, and needs a look at the pool's room.
+    #[inline]
+    pub fn is_batch_full(&self, partition: &Partition, queues: &Queues<O>) -> bool {
+        let bytes = queues.staged.bytes;
+        bytes >= self.shared.pool.layout().segment_bytes as usize && bytes >= partition.batch_bytes()
+    }
+
     /// Another write of a staged key replaces the first, so it has room unless it is barred, or may bring more pages.
     #[inline]
-    pub fn has_no_room_for(&self, job: &Job<O>) -> bool {
-        self.bars_puts && job.puts && job.refusal.is_none()
-            || self.staged.bytes >= self.batch_bytes
-                && job.access != Access::Read
+    pub fn has_no_room_for(&self, partition: &Partition, queues: &Queues<O>, job: &Job<O>) -> bool {
+        queues.bars_puts && job.puts && job.refusal.is_none()
+            || job.access != Access::Read
+                && self.is_batch_full(partition, queues)
                 && (job.is_wide()
-                    || self.staged.has_pages
-                    || job.keys().any(|(hash, key)| self.staged.find(hash, key).is_none()))
+                    || queues.staged.has_pages
+                    || job.keys().any(|(hash, key)| queues.staged.find(hash, key).is_none()))
     }
 }

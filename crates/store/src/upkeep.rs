@@ -58,9 +58,7 @@ impl<O: Operation> Store<O> {
                 if !ownership.activity.get().is_committing() {
                     queues.flying.trim();
                 }
-                if queues.unconfirmed.jobs.is_empty() {
-                    queues.unconfirmed.jobs.shrink_to_fit();
-                }
+                queues.unconfirmed.trim();
                 if queues.held.is_empty() {
                     queues.held.shrink_to_fit();
                 }

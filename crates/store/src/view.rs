@@ -213,15 +213,15 @@ impl<O: Operation> Queues<O> {
         batches.fold(Dependency::None, Ord::max)
     }
 
-    /// Whether the job's only key has just one state, the committed one, and nothing else bears on the job.
+    /// Whether the key has just one state, the committed one, and no job in any batch.
     #[inline(always)]
-    pub fn is_settled_for(&self, job: &Job<O>, hash: KeyHash) -> bool {
-        job.refusal.is_none() && !self.staged.may_concern(hash) && !self.flying.may_concern(hash)
+    pub fn is_settled(&self, hash: KeyHash) -> bool {
+        !self.staged.may_concern(hash) && !self.flying.may_concern(hash)
     }
 
     /// The later batch in which this session has a job on this key. Its next must not finish before that.
     #[inline(always)]
-    fn last_involving(&self, session: u64, hash: KeyHash) -> Dependency {
+    pub fn last_involving(&self, session: u64, hash: KeyHash) -> Dependency {
         if self.staged.involves(session, hash) {
             Dependency::Staged
         } else if self.flying.involves(session, hash) {
@@ -234,7 +234,7 @@ impl<O: Operation> Queues<O> {
     /// S124: the later batch with a script that this job must not pass. If that runs again, it may reach other keys.
     #[inline(always)]
     pub fn last_reaching_for(&self, job: &Job<O>) -> Dependency {
-        if hooks::sabotaged("S124") {
+        if !self.may_have_reachers || hooks::sabotaged("S124") {
             Dependency::None
         } else if self.staged.may_reach_for(job) {
             Dependency::Staged

@@ -102,6 +102,12 @@ impl Values {
     }
 
     #[inline]
+    pub fn prefetch_for_offer(&self, owner: u32, hash: u64) {
+        self.prefetch_slot(owner, hash);
+        self.ghosts.prefetch(Name::new(owner, hash));
+    }
+
+    #[inline]
     pub fn prefetch_entry(&self, owner: u32, hash: u64) -> Option<Prefetched<'_>> {
         let name = Name::new(owner, hash);
         let Some(location) = self.tables.find(name, |_| true) else {

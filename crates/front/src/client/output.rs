@@ -210,6 +210,11 @@ impl Output {
         self.places.front().inspect(|&place| prefetch(place));
     }
 
+    #[inline]
+    pub fn prefetch_place(&self, ticket: Ticket) {
+        self.places.get(ticket.wrapping_sub(self.first) as usize).inspect(|&place| prefetch(place));
+    }
+
     /// Returns whether there is now more to write.
     #[inline(always)]
     pub fn fill(&mut self, ticket: Ticket, reply: Encoded) -> bool {

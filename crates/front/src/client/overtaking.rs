@@ -4,6 +4,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use tenure_host::prefetch;
+
 use super::output::Ticket;
 use crate::operation::Operation;
 
@@ -43,6 +45,12 @@ impl Overtaking {
             Some(trace) if trace.ticket == ticket => Some(guess),
             _ => self.search(ticket),
         }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, ticket: Ticket) {
+        let guess = self.traces.front().map(|first| ticket.wrapping_sub(first.ticket) as usize);
+        guess.and_then(|guess| self.traces.get(guess)).inspect(|&trace| prefetch(trace));
     }
 
     #[inline(never)]

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tenure_host::hooks;
+use tenure_host::{hooks, prefetch};
 use tenure_orders::Answer;
 
 use super::{charge, conclude, note_latency};
@@ -16,7 +16,9 @@ use crate::state::Front;
 /// Empties a batch of the backend's answers. Each connection is charged once for all of its own.
 pub fn settle_gets(front: &Front, batch: &mut Vec<BriefRead>) {
     let (mut answered, mut count) = (SmallVec::<[Rc<Connection>; 64]>::new(), 0);
-    for mut get in batch.drain(..) {
+    let mut gets = batch.drain(..);
+    while let Some(mut get) = gets.next() {
+        prefetch_ahead(gets.as_slice());
         let reply = get.reply.take().expect("one that has no reply is spelt out");
         let Reader { ref connection, ticket, timing, .. } = get.reader;
         front.lanes.note_back(get.partition);
@@ -50,6 +52,16 @@ pub fn settle_gets(front: &Front, batch: &mut Vec<BriefRead>) {
         if !connection.is_closed() {
             charge(front, &connection, connection.buffered_bytes());
         }
+    }
+}
+
+/// Takes the next reads a step towards their places. They come by partition, so those are in no order.
+#[inline]
+fn prefetch_ahead(later: &[BriefRead]) {
+    later.get(7).inspect(|&get| prefetch(&**get));
+    if let Some(Reader { connection, ticket, .. }) = later.get(3).map(|get| &get.reader) {
+        connection.output.borrow().prefetch_place(*ticket);
+        connection.overtaking.borrow().prefetch(*ticket);
     }
 }
 

@@ -148,6 +148,13 @@ impl<O: Operation> Lines<O> {
     }
 
     #[inline]
+    pub fn prefetch_place(&self, waiter: Waiter) {
+        if let Waiter::Lone(number) = waiter {
+            self.loners.reads.prefetch(number as usize);
+        }
+    }
+
+    #[inline]
     pub(super) fn line_up(&mut self, hash: KeyHash) {
         if let Some(number) = self.loners.find(hash).filter(|_| !hooks::sabotaged("S27")) {
             self.line_up_one(number);
