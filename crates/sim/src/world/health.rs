@@ -19,8 +19,6 @@ pub struct Health {
     all_harmed_until: Cell<Option<Duration>>,
     /// The latest takeover from an owner that was harmed.
     succeeded_at: Cell<Option<Duration>>,
-    /// Each partition's latest takeover, from anybody.
-    taken_at: RefCell<BTreeMap<u64, Duration>>,
     pub takeovers_from_the_healthy: Cell<u64>,
     /// From anybody, or from nobody.
     pub takeovers: Cell<u64>,
@@ -56,13 +54,12 @@ impl Health {
             "took over a partition" | "took an unowned partition" => self.takeovers.update(|count| count + 1),
             _ => return,
         }
-        self.owners.borrow_mut().insert(line.partition, writer);
-        let Line { from: Some(machine), is_from_itself, partition, .. } = line else { return };
+        let last_owner = self.owners.borrow_mut().insert(line.partition, writer);
+        let Some(machine) = line.from else { return };
         let harmed_until = self.harmed_until.borrow().get(&machine).copied().max(self.all_harmed_until.get());
         let is_recent = |end: Option<Duration>| end.is_some_and(|end| now.saturating_sub(AFTERMATH) <= end);
-        let was_won = is_recent(self.taken_at.borrow_mut().insert(partition, now));
-        // Two heirs of a failed owner can both lose their race. The one that the seats name then tries again.
-        let is_second_try = is_from_itself && !was_won && is_recent(self.succeeded_at.get());
+        // All the heirs of a failed owner can lose their race. The seats then name one that never had the partition.
+        let is_second_try = last_owner != Some(machine) && is_recent(self.succeeded_at.get());
         if is_recent(harmed_until) {
             self.succeeded_at.set(Some(now));
         } else if !is_second_try {
@@ -75,7 +72,6 @@ impl Health {
 struct Line {
     message: String,
     from: Option<MachineId>,
-    is_from_itself: bool,
     partition: u64,
 }
 
@@ -96,6 +92,5 @@ impl Visit for Line {
         if field.name() == "message" {
             self.message = format!("{value:?}");
         }
-        self.is_from_itself |= field.name() == "cause" && format!("{value:?}") == "Named";
     }
 }
