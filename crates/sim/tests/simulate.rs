@@ -142,6 +142,7 @@ const SABOTAGES: &[&str] = &[
     "S30.count",
     "S30.doubt",
     "S31",
+    "S200",
     "C1.one",
     "C2.lease",
     "C2.migrate",
