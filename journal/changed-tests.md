@@ -203,3 +203,9 @@ Models that wrote none of these changes judged them, unless a row says otherwise
 | `pipelined_scripts_whose_first_steps…` | **Looser:** it leaves out the worker's waits for a core, even those that its own threads cause. |
 | The drill in `careless.rs` | It lost the long silence that came with B219's second fix, which was undone (B487). |
 | The drill `feed` | As strict. It waited 61 s for a retention of 60 s, but a simulated clock can be 2% slow, so it failed 2 seeds of 29 on 9cc010f9. It now waits 61 s by the owner's clock. |
+
+## Changes since `7efdb31b`
+
+| Test | Change |
+|---|---|
+| The simulator's count of takeovers from healthy owners, in `a_slow_disk_deposes_nobody` and the evening | The old count was wrong in 3 of 400 seeds of slow disks. After the last blackout the heirs tied, and a retry counted against one that never had the partition. It now excuses a takeover only from a machine that is not the last to have got the partition, within 3 s of one from a failed owner. Before, it excused any worker that took a partition from itself, so the new form is **looser** about who retries, and stricter about an owner of long standing. None of 300 seeds counts one now. |
