@@ -1,6 +1,7 @@
 //! The memory node: a durable byte array with three verbs. It knows nothing of what the bytes mean.
 //!
 //! One thread serves every connection and owns all state; other threads only make the disk's system calls.
+//! A process with several members also has [`Ports`], through which they share their connections.
 //!
 //! ```text
 //! READ ─────────────────────────────────────────────► image (memory) ──► reply
@@ -26,6 +27,6 @@ pub mod testing;
 pub use disk::{Area, BLOCK_BYTES, Disk, Extent, Mark, pieces};
 pub use error::Error;
 pub use pages::{Excerpt, Pages};
-pub use process::{Config, run, start};
-pub use serving::{IsDispensable, Options, Standing, serve};
-pub use storage::{View, image_area_bytes};
+pub use process::{Config, run, start, start_ports};
+pub use serving::{Entrance, IsDispensable, Lobby, Options, Ports, Standing, serve};
+pub use storage::image_area_bytes;

@@ -11,7 +11,7 @@ use tenure_verbs::Secrets;
 
 use crate::files::Files;
 use crate::serving::serve_monitored;
-use crate::{Error, IsDispensable, Options, Standing};
+use crate::{Entrance, Error, IsDispensable, Lobby, Options, Ports, Standing};
 
 /// About what it costs to sleep and wake.
 const LONGEST_SPIN: Duration = Duration::from_micros(20);
@@ -23,6 +23,8 @@ const LARGEST_SIZE: u64 = 1 << 46;
 #[derive(Clone, Debug)]
 pub struct Config {
     pub listen: String,
+    /// If the process's port threads listen there for it.
+    pub lobby: Option<Lobby>,
     /// For metrics and health checks, over HTTP.
     pub metrics_listen: Option<String>,
     pub standing: Arc<Standing>,
@@ -40,6 +42,7 @@ impl Config {
     pub fn new(listen: String, dir: PathBuf, size: u64) -> Config {
         Config {
             listen,
+            lobby: None,
             metrics_listen: None,
             standing: Arc::default(),
             dir,
@@ -71,12 +74,24 @@ pub fn run(config: Config) -> Result<(), Error> {
     Err(error)
 }
 
+fn bind(address: &str) -> Result<Listener, Error> {
+    Listener::bind(address).map_err(|cause| Error::Listen(address.to_owned(), cause))
+}
+
+/// Listens for these members, in the order of their lobbies. The result makes this thread one of their port threads.
+pub fn start_ports(ports: Ports, members: &[Config]) -> Result<impl Future<Output = ()> + use<>, Error> {
+    let listeners = members.iter().map(|member| bind(&member.listen)).collect::<Result<_, _>>()?;
+    Ok(ports.serve(listeners, members[0].secrets.clone()))
+}
+
 /// As [`run`], on the caller's runtime. After [`Error::Dismissed`] the directory has no disk.
 pub async fn start(config: Config) -> Result<Infallible, Error> {
     config.check()?;
-    let bind =
-        |address: &String| Listener::bind(address).map_err(|cause| Error::Listen(address.clone(), cause));
-    let (listener, monitor) = (bind(&config.listen)?, config.metrics_listen.as_ref().map(bind).transpose()?);
+    let entrance = match config.lobby {
+        Some(lobby) => Entrance::Lobby(lobby),
+        None => bind(&config.listen)?.into(),
+    };
+    let monitor = config.metrics_listen.as_deref().map(bind).transpose()?;
     let files = Files::open(&config.dir, config.size)?;
     if config.delay > LONGEST_SPIN {
         // By default the kernel may add 50 µs to a sleep.
@@ -86,7 +101,7 @@ pub async fn start(config: Config) -> Result<Infallible, Error> {
     tracing::info!(listen = ?config.listen, dir = ?config.dir, size = config.size, "memory node starting");
     let Config { size, delay, bandwidth_bits, secrets, is_dispensable, .. } = config;
     let Err(error) = serve_monitored(
-        listener,
+        entrance,
         monitor,
         config.standing,
         files,

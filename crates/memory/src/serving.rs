@@ -1,41 +1,58 @@
 //! The node's network side: accepts connections, and ties them to the storage.
 
+mod door;
 mod lookahead;
 mod metrics;
 mod pacer;
+mod pipe;
+mod ports;
 mod replies;
 mod requests;
+mod trunk;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::net::IpAddr;
+use std::io;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{Either, LocalBoxFuture, select};
-use tenure_host::{Instant, Listener, PendingCallers, Stream, hooks, monitoring};
-use tenure_verbs::wire::HEARTBEAT_INTERVAL;
-use tenure_verbs::{ConnectError, LoginDelays, SUMMONS, Secrets, handshake};
+use futures_util::future::{Either, LocalBoxFuture, join3, select};
+use tenure_host::{Listener, hooks, monitoring};
+use tenure_verbs::buffers::Conduit;
+use tenure_verbs::handshake::Kin;
+use tenure_verbs::wire::{HEARTBEAT_INTERVAL, Reply, Status};
+use tenure_verbs::{SUMMONS, Secrets};
+use zerocopy::IntoBytes;
 
+use self::door::Door;
 pub use self::metrics::Standing;
 use self::metrics::{Subject, Traffic};
 use self::pacer::Pacer;
+use self::pipe::{Bell, Pipe};
+use self::ports::{Caller, Shortcut};
+pub use self::ports::{Lobby, Ports};
 use self::replies::Replies;
-use crate::storage::{self, Storage};
+use crate::storage::{self, Storage, View};
 use crate::{Disk, Error};
 
-const MOST_CONNECTIONS: usize = 32_768;
-/// Enough for a large fleet to reconnect at once.
-const MOST_UNPROVEN: usize = 16_384;
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
-/// After a failed `accept`, which mostly means that the process is out of descriptors.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const SUMMONS_INTERVAL: Duration = Duration::from_secs(1);
-const WARNING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Where a node's connections come from.
+pub enum Entrance {
+    Listener(Listener),
+    /// From the process's [`Ports`].
+    Lobby(Lobby),
+}
+
+impl From<Listener> for Entrance {
+    fn from(listener: Listener) -> Entrance {
+        Entrance::Listener(listener)
+    }
+}
 
 /// `None` for a part of the array that has yet to be loaded, or lies beyond it.
 type ReadArray = Rc<dyn Fn(Range<usize>) -> Option<Vec<u8>>>;
@@ -62,8 +79,19 @@ struct Node {
     outbound: Option<Rc<Pacer>>,
     /// Admitted connections, by name.
     connections: RefCell<BTreeMap<u128, Rc<Replies>>>,
-    quiet_until: Cell<Instant>,
     traffic: Traffic,
+    shortcut: Arc<Shortcut>,
+}
+
+/// C2: port threads outlive a boot, and would go on confirming its leases from its image.
+struct EndOfBoot(Arc<View>);
+
+impl Drop for EndOfBoot {
+    fn drop(&mut self) {
+        if !hooks::sabotaged("C2.view") {
+            self.0.close();
+        }
+    }
 }
 
 /// Recovers the array and serves it, on the current runtime, until the disk fails. The caller must then drop
@@ -71,13 +99,17 @@ struct Node {
 ///
 /// A new disk's areas hold zeros: [`crate::image_area_bytes`] in the image, and eight blocks or more in the
 /// journal. A mutation that carries more than a quarter of the journal is refused as out of range.
-pub async fn serve(listener: Listener, disk: impl Disk, options: Options) -> Result<Infallible, Error> {
-    serve_monitored(listener, None, Arc::default(), disk, options).await
+pub async fn serve(
+    entrance: impl Into<Entrance>,
+    disk: impl Disk,
+    options: Options,
+) -> Result<Infallible, Error> {
+    serve_monitored(entrance.into(), None, Arc::default(), disk, options).await
 }
 
 /// As [`serve`], with metrics and health checks on `monitor`.
 pub async fn serve_monitored(
-    listener: Listener,
+    entrance: Entrance,
     monitor: Option<Listener>,
     standing: Arc<Standing>,
     disk: impl Disk,
@@ -87,79 +119,96 @@ pub async fn serve_monitored(
     if let Some(monitor) = monitor {
         tenure_host::spawn(monitoring::serve(monitor, subject.clone()));
     }
+    let storage = storage::recover(&disk, options.size).await?;
+    let view = storage.image().view().clone();
+    let _end_of_boot = EndOfBoot(view.clone());
     let node = Rc::new(Node {
-        storage: storage::recover(&disk, options.size).await?,
+        storage,
+        shortcut: Arc::new(Shortcut { view, size: options.size, reads: 0.into(), bytes_out: 0.into() }),
         inbound: options.bandwidth_bits.map(Pacer::start),
         outbound: options.bandwidth_bits.map(Pacer::start),
         options,
         connections: RefCell::default(),
-        quiet_until: Cell::default(),
         traffic: Traffic::default(),
     });
     subject.0.get_or_init(|| node.clone());
     subject.1.recovered.get_or_init(|| ());
     node.storage.image().populate_in_background(node.options.populating_threads);
-    let network = pin!(futures_util::future::join(node.accept_forever(&listener), node.beat_forever()));
+    let network = pin!(join3(node.accept_forever(entrance), node.beat_forever(), node.open_view()));
     match select(select(pin!(node.storage.run(&disk)), pin!(node.dismissed())), network).await {
         Either::Left((failure, _)) => failure.factor_first().0,
-        Either::Right(((never, _), _)) => Ok(never),
+        Either::Right(((never, ..), _)) => Ok(never),
     }
 }
 
 impl Node {
-    async fn accept_forever(self: &Rc<Node>, listener: &Listener) -> Infallible {
-        let pending_callers = PendingCallers::new(MOST_UNPROVEN);
-        let (login_delays, salt) = (Rc::new(LoginDelays::default()), tenure_host::random());
-        loop {
-            pending_callers.make_room().await;
-            match listener.accept().await {
-                Ok((_, peer)) if self.connections.borrow().len() >= MOST_CONNECTIONS => {
-                    self.warn(Some(peer), &"too many connections")
-                }
-                Ok((stream, peer)) => {
-                    let (node, secrets) = (self.clone(), self.options.secrets.clone());
-                    let login_delays = login_delays.clone();
-                    let admission = pending_callers.attend(HANDSHAKE_PATIENCE, async move {
-                        handshake::admit(&stream, &secrets, login_delays.of(peer, salt))
-                            .await
-                            .map(|admitted| (stream, admitted))
-                    });
-                    tenure_host::spawn(async move {
-                        match admission.await.unwrap_or(Err(ConnectError::TimedOut)) {
-                            Ok((stream, admitted)) => node.attend(&stream, peer, admitted).await,
-                            // Port probes and health checks connect and leave.
-                            Err(ConnectError::Network(_)) => {}
-                            Err(error) => node.warn(Some(peer), &error),
-                        }
-                    });
-                }
-                Err(error) => {
-                    self.warn(None, &error);
-                    tenure_host::sleep(ACCEPT_PAUSE).await;
+    async fn accept_forever(self: &Rc<Node>, entrance: Entrance) -> Infallible {
+        let node = self.clone();
+        match entrance {
+            Entrance::Listener(listener) => {
+                let door = Door::new(self.options.secrets.clone());
+                door.accept_forever(listener, async move |stream, admitted| {
+                    let welcome = |greeting: &[u8]| admitted.welcome(greeting, Kin::default());
+                    node.attend(&stream, 0, [admitted.name, admitted.replaces], welcome).await
+                })
+                .await
+            }
+            Entrance::Lobby(lobby) => {
+                let (bell, mut callers) = (Bell::of_this_thread(), Vec::new());
+                loop {
+                    lobby.0.receive(&mut callers).await;
+                    callers
+                        .drain(..)
+                        .for_each(|caller| tenure_host::spawn(node.clone().receive(caller, bell.clone())));
                 }
             }
         }
     }
 
-    async fn attend(&self, stream: &Stream, peer: IpAddr, admitted: handshake::Admitted) {
-        if let Some(predecessor) = self.connections.borrow().get(&admitted.replaces) {
+    async fn receive(self: Rc<Node>, caller: Caller, bell: Bell) {
+        let Caller { end, strand, tag, name, replaces, shortcut } = caller;
+        if self.options.delay.is_zero() && self.options.bandwidth_bits.is_none() {
+            shortcut.get_or_init(|| self.shortcut.clone());
+        }
+        let welcome = |greeting: &[u8]| {
+            let reply =
+                Reply::new(Status::Done, strand, tag, greeting.len() as u32, self.storage.synced_count());
+            [reply.as_bytes(), greeting].concat()
+        };
+        // Its port thread passes on only whole and well-formed verbs.
+        _ = self.attend(&Pipe { end, bell }, strand, [name, replaces], welcome).await;
+    }
+
+    async fn attend(
+        &self,
+        conduit: &dyn Conduit,
+        strand: u8,
+        [name, replaces]: [u128; 2],
+        welcome: impl FnOnce(&[u8]) -> Vec<u8>,
+    ) -> io::Result<()> {
+        if let Some(predecessor) = self.connections.borrow().get(&replaces) {
             hooks::probe("memory: a connection replaced one that was still open");
             predecessor.close();
         }
-        let replies = Rc::new(Replies::new(&admitted.welcome(&self.storage.greeting())));
-        self.connections.borrow_mut().insert(admitted.name, replies.clone());
+        let replies = Rc::new(Replies::new(strand, &welcome(&self.storage.greeting().counted())));
+        self.connections.borrow_mut().insert(name, replies.clone());
         let work = futures_util::future::try_join(
-            requests::receive(self, stream, &replies),
-            replies.send(self, stream),
+            requests::receive(self, conduit, &replies),
+            replies.send(self, conduit),
         );
         // The flag is tested first, so a replaced connection applies nothing more.
-        if let Either::Right((Err(error), _)) = select(pin!(replies.closed()), pin!(work)).await
-            && error.kind() == std::io::ErrorKind::InvalidData
-        {
-            self.warn(Some(peer), &error);
-        }
+        let outcome = match select(pin!(replies.closed()), pin!(work)).await {
+            Either::Right((Err(error), _)) => Err(error),
+            _ => Ok(()),
+        };
         replies.close();
-        self.connections.borrow_mut().remove(&admitted.name);
+        self.connections.borrow_mut().remove(&name);
+        outcome
+    }
+
+    async fn open_view(&self) {
+        self.storage.progress.until(|| self.storage.unloaded_bytes() == 0).await;
+        self.shortcut.view.open(self.storage.synced_count());
     }
 
     async fn beat_forever(&self) -> Infallible {
@@ -187,14 +236,6 @@ impl Node {
                     return Err(Error::Dismissed);
                 }
             }
-        }
-    }
-
-    /// At most once a second, so that a stranger cannot fill the log.
-    fn warn(&self, peer: Option<IpAddr>, reason: &dyn std::fmt::Display) {
-        if tenure_host::now() >= self.quiet_until.get() {
-            self.quiet_until.set(tenure_host::now() + WARNING_INTERVAL);
-            tracing::warn!(peer = peer.map(tracing::field::display), %reason, "dropped a connection");
         }
     }
 }

@@ -101,6 +101,13 @@ fn add_block(extents: &mut Vec<Extent>, offset: u64) {
     }
 }
 
+/// `None` if it leaves an array of this size.
+#[inline]
+pub fn range(size: u64, address: u64, length: u32) -> Option<Range<usize>> {
+    let end = address.checked_add(length.into()).filter(|&end| end <= size)?;
+    Some(address as usize..end as usize)
+}
+
 fn chunks(range: &Range<usize>) -> Range<usize> {
     if range.is_empty() { 0..0 } else { range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES) }
 }
@@ -203,8 +210,7 @@ impl Storage {
 
     /// `None` if the range leaves the array.
     pub fn range(&self, address: u64, length: u32) -> Option<Range<usize>> {
-        let end = address.checked_add(length.into()).filter(|&end| end <= self.size)?;
-        Some(address as usize..end as usize)
+        range(self.size, address, length)
     }
 
     /// Only ranges that are loaded may be read.

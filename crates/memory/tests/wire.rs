@@ -25,20 +25,16 @@ async fn connect(address: &str) -> Result<Link, ConnectError> {
 /// An admitted connection with nothing on top, and its name.
 async fn raw(node: &TestNode, replaces: u128) -> (Stream, u128) {
     let stream = Stream::connect(node.address()).unwrap();
-    let (_, name) = handshake::introduce(&stream, &Secrets::none(), replaces).await.unwrap();
+    let name = handshake::introduce(&stream, &Secrets::none(), replaces).await.unwrap().name;
     (stream, name)
 }
 
 fn request(verb: Verb, address: u64, length: u32, new: &[u8]) -> Vec<u8> {
     let request = Request {
-        verb: (verb as u16).into(),
-        is_unhurried: 0,
-        is_awaited: 0,
-        tag: 0.into(),
         address: address.into(),
         length: length.into(),
-        expected_bytes: 0.into(),
         new_bytes: (new.len() as u32).into(),
+        ..Request::plain(verb, 0)
     };
     [request.as_bytes(), new].concat()
 }
@@ -62,7 +58,7 @@ async fn greet(listener: &Listener) -> Stream {
     let welcome = handshake::admit(&stream, &Secrets::none(), delays.of([0; 4].into(), 0))
         .await
         .unwrap()
-        .welcome(&greeting);
+        .welcome(&greeting.counted(), handshake::Kin::default());
     stream.write_all(&welcome).await.unwrap();
     stream
 }
@@ -165,9 +161,9 @@ fn versions_refuse_each_other_by_name() {
     let hello = |version: u32| [&b"TNRverbs"[..], &version.to_le_bytes(), &[0; 16]].concat();
     let node = TestNode::start(SIZE);
     let (mut future_client, mut answer) = (TcpStream::connect(node.address()).unwrap(), Vec::new());
-    future_client.write_all(&hello(3)).unwrap();
+    future_client.write_all(&hello(4)).unwrap();
     future_client.read_to_end(&mut answer).unwrap();
-    assert_eq!((answer.len(), &answer[..12]), (28, &hello(2)[..12]));
+    assert_eq!((answer.len(), &answer[..12]), (28, &hello(1 << 16 | 2)[..12]));
 
     block_on(async move {
         let (node, listener) = impostor();
@@ -196,7 +192,7 @@ fn silence_loses_a_link_only_while_it_waits_and_its_own_pause_does_not() {
         tenure_host::sleep(Duration::from_millis(10)).await;
         std::thread::sleep(Duration::from_millis(2500));
         tenure_host::sleep(Duration::from_millis(10)).await;
-        server.write_all(Reply::new(Status::Done, 0, 0, 0).as_bytes()).await.unwrap();
+        server.write_all(Reply::new(Status::Done, 0, 0, 0, 0).as_bytes()).await.unwrap();
         assert!(read.await.is_ok());
         tenure_host::sleep(Duration::from_millis(2500)).await;
         assert!(!link.is_lost());
@@ -217,7 +213,7 @@ fn mangled_replies_give_errors_or_reads_of_the_right_length() {
             let mut reads: Vec<_> = (0..3).map(|_| link.read(0, 8)).collect();
             drop(reads.pop());
             let mut frame = [2, 0, 1]
-                .map(|tag| [Reply::new(Status::Done, tag, 8, 0).as_bytes(), &[1; 8]].concat())
+                .map(|tag| [Reply::new(Status::Done, 0, tag, 8, 0).as_bytes(), &[1; 8]].concat())
                 .concat();
             let place = random.random_range(..frame.len());
             frame[place] = random.random::<u8>() >> random.random_range(0..8);

@@ -7,14 +7,17 @@ use tenure_host::hooks;
 use tenure_verbs::{ConnectError, Link, Read};
 
 use crate::member::Member;
+use crate::pool::LANES;
 use crate::records::{ENTRY_BYTES, Entry, SUPERBLOCK_BYTES, Superblock};
 use crate::{Lane, Pool, PoolError, Refusal};
+
+const SIDE_LANE: u8 = LANES as u8;
 
 impl Pool {
     pub(crate) async fn connect_and_admit(self, member: Rc<Member>, lane: Lane) -> Result<Link, PoolError> {
         let outcome = async {
             let (seen, address) = (member.seen(), member.address());
-            let link = self.connect(&member, member.admitted.last(lane as usize)).await?;
+            let link = self.connect(&member, lane as u8, member.admitted.last(lane as usize)).await?;
             let greeting = link.greeting();
             let has_shrunk = seen.is_some_and(|seen| seen.count > greeting.synced_count);
             if member.boot.get() != Some(greeting.boot) || has_shrunk {
@@ -47,20 +50,20 @@ impl Pool {
         previous: Option<Link>,
     ) -> Result<Link, PoolError> {
         let address = member.address();
-        let link = self.connect(member, previous).await?;
+        let link = self.connect(member, SIDE_LANE, previous).await?;
         self.check_superblock(member, &link).await?;
         self.insist_on_not_barred(member)?;
         member.insist_on_address(&address).map(|()| link)
     }
 
-    async fn connect(&self, member: &Member, previous: Option<Link>) -> Result<Link, PoolError> {
+    async fn connect(&self, member: &Member, lane: u8, previous: Option<Link>) -> Result<Link, PoolError> {
         if member.is_lost() || member.is_given_up.get() {
             return Err(member.refused(Refusal::Lost));
         }
         let (address, secrets) = (member.address(), &self.0.secrets);
         let link = match previous {
             Some(previous) => previous.reconnect(&address, secrets).await,
-            None => Link::connect(&address, secrets, self.0.traffic.clone()).await,
+            None => Link::connect_in_lane(&address, secrets, self.0.traffic.clone(), lane).await,
         };
         member.is_port_closed.set(matches!(link, Err(ConnectError::Refused(_))));
         let link = link.map_err(|error| member.unreachable(error))?;

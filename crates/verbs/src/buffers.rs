@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice};
 use std::ops::Range;
+use std::task::{Context, Poll};
 
 use bytes::{Buf, Bytes, BytesMut};
 use smallvec::SmallVec;
@@ -17,6 +18,32 @@ const PIECES_PER_WRITE: usize = 256;
 const LARGEST_IDLE_OUTBOX: usize = 1 << 20;
 const LARGEST_UNTRIMMED: usize = 16 << 10;
 
+/// What carries a connection's bytes. The calls are those of a [`Stream`].
+pub trait Conduit {
+    fn poll_readable(&self, context: &Context<'_>) -> Poll<()>;
+    fn poll_writable(&self, context: &Context<'_>) -> Poll<()>;
+    fn try_read(&self, buffer: &mut BytesMut) -> io::Result<Option<usize>>;
+    fn try_write(&self, pieces: &[IoSlice<'_>]) -> io::Result<Option<usize>>;
+}
+
+impl Conduit for Stream {
+    fn poll_readable(&self, context: &Context<'_>) -> Poll<()> {
+        Stream::poll_readable(self, context)
+    }
+
+    fn poll_writable(&self, context: &Context<'_>) -> Poll<()> {
+        Stream::poll_writable(self, context)
+    }
+
+    fn try_read(&self, buffer: &mut BytesMut) -> io::Result<Option<usize>> {
+        Stream::try_read(self, buffer)
+    }
+
+    fn try_write(&self, pieces: &[IoSlice<'_>]) -> io::Result<Option<usize>> {
+        Stream::try_write(self, pieces)
+    }
+}
+
 /// Received bytes. A slice split off it keeps its whole allocation alive, so allocations are sized to the
 /// recent reads: a quiet connection's slices pin little.
 #[derive(Default)]
@@ -30,7 +57,7 @@ pub struct Inbox {
 impl Inbox {
     /// Reads once, with room for the message at the front to reach `message_bytes`. Returns the count,
     /// which is zero if the socket had nothing. The stream's end is an error.
-    pub fn fill(&mut self, stream: &Stream, message_bytes: usize) -> io::Result<usize> {
+    pub fn fill(&mut self, stream: &(impl Conduit + ?Sized), message_bytes: usize) -> io::Result<usize> {
         self.make_room(message_bytes);
         let count = match stream.try_read(&mut self.bytes)? {
             Some(0) => return Err(ErrorKind::UnexpectedEof.into()),
@@ -133,6 +160,17 @@ impl<P: Piece> Outbox<P> {
         self.tail.last().inspect(|&last| prefetch_beyond(last));
     }
 
+    /// Appends what `fill` writes to the front of `most` bytes. It returns how many that is, or `None` to append nothing.
+    #[inline]
+    pub fn write(&mut self, most: usize, fill: impl FnOnce(&mut [u8]) -> Option<usize>) -> Option<usize> {
+        let start = self.tail.len();
+        self.tail.resize(start + most, 0);
+        let count = fill(&mut self.tail[start..]);
+        self.tail.truncate(start + count.unwrap_or(0));
+        self.length += count?;
+        count
+    }
+
     pub fn push(&mut self, piece: P, length: usize) {
         self.length += length;
         if let copied @ 1.. = self.tail.len() {
@@ -149,7 +187,12 @@ impl<P: Piece> Outbox<P> {
     }
 
     /// Writes at most `limit` bytes in one system call. Returns the count, zero if the socket is full.
-    pub fn send(&mut self, stream: &Stream, source: &P::Source, mut limit: usize) -> io::Result<usize> {
+    pub fn send(
+        &mut self,
+        stream: &(impl Conduit + ?Sized),
+        source: &P::Source,
+        mut limit: usize,
+    ) -> io::Result<usize> {
         let mut slices = SmallVec::<[IoSlice<'_>; PIECES_PER_WRITE]>::new();
         let pieces = self.pieces.iter().map(|(piece, unsent)| &piece.bytes(source)[unsent.clone()]);
         for piece in pieces.chain([&self.tail[..]]) {

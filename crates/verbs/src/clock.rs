@@ -3,6 +3,7 @@
 use zerocopy::little_endian::{U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::wire::Request;
 use crate::{Link, LinkLost};
 
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
@@ -16,6 +17,10 @@ pub struct ClockRegister {
 impl ClockRegister {
     pub const ADDRESS: u64 = 1 << 63;
     pub const BYTES: u32 = size_of::<ClockRegister>() as u32;
+
+    pub fn is_asked_by(read: &Request) -> bool {
+        read.address == ClockRegister::ADDRESS && read.length == ClockRegister::BYTES
+    }
 
     pub fn of_this_machine() -> ClockRegister {
         ClockRegister { machine: tenure_host::machine().into(), unix_ms: tenure_host::wall_ms().into() }

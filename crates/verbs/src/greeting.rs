@@ -74,6 +74,19 @@ impl Greeting {
         }
     }
 
+    /// Its length u32, and then itself.
+    pub fn counted(&self) -> Vec<u8> {
+        let mut body = Vec::new();
+        self.encode(&mut body);
+        [&(body.len() as u32).to_le_bytes()[..], &body].concat()
+    }
+
+    /// Of what [`Self::counted`] made, and any bytes after it.
+    pub(crate) fn decode_counted(bytes: &[u8]) -> Option<Greeting> {
+        let (length, rest) = bytes.split_first_chunk()?;
+        Greeting::decode(rest.get(..u32::from_le_bytes(*length) as usize)?)
+    }
+
     pub fn decode(mut bytes: &[u8]) -> Option<Greeting> {
         let start_bytes = bytes.len().checked_sub(FIXED_BYTES)?;
         if bytes.len() > Self::MAX_BYTES || !start_bytes.is_multiple_of(POINT_BYTES) {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! client: Hello         node: Hello
-//! client: Credentials   node: Verdict, greeting
+//! client: Credentials   node: Verdict, greeting, Kin
 //! ```
 //!
 //! The client proves first, so a stranger learns nothing against which to test guesses.
@@ -12,13 +12,14 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use tenure_host::{Stream, TLS_REQUIRED};
-use zerocopy::little_endian::{U32, U128};
+use zerocopy::little_endian::{U16, U32, U128};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use crate::{Greeting, LoginDelay, Proof, Secrets, Versions};
 
 /// Version 2 has the frames of version 1, whose compute nodes would take newer formats for damage (C17) and so are shut out.
-const SPOKEN: Versions = Versions { oldest: 2, newest: 2 };
+const SPOKEN: Versions = Versions { oldest: 2, newest: WITH_STRANDS };
+const WITH_STRANDS: u16 = 3;
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 
 const MAGIC: [u8; 8] = *b"TNRverbs";
@@ -47,6 +48,16 @@ struct Credentials {
 struct Verdict {
     proof: Proof,
     greeting_bytes: U32,
+}
+
+/// Tells a client which of its connections lead to the same process.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Kin {
+    /// Random for each start of a process that has several members, and otherwise zero.
+    pub process: U128,
+    /// The member's number within it.
+    pub number: U16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -84,27 +95,35 @@ impl Hello {
         Hello { magic: MAGIC, versions: SPOKEN.encode().into(), challenge: tenure_host::random().into() }
     }
 
-    fn compatible_challenge(&self) -> Result<u128, ConnectError> {
+    /// The version that both use.
+    fn version(&self) -> Result<u16, ConnectError> {
         match Versions::decode(self.versions.get()) {
             _ if TLS_REQUIRED.as_bytes().starts_with(&self.magic) => {
                 Err(ConnectError::Tls("it requires TLS; give --tls-ca".to_owned()))
             }
             _ if self.magic != MAGIC => Err(ConnectError::Foreign),
-            theirs if SPOKEN.agree(theirs).is_some() => Ok(self.challenge.get()),
-            other => Err(ConnectError::Version(other)),
+            theirs => SPOKEN.agree(theirs).ok_or(ConnectError::Version(theirs)),
         }
     }
 }
 
-/// The client's side. Returns the greeting and the name by which a successor can replace this connection.
+pub struct Introduced {
+    pub greeting: Greeting,
+    /// By which a successor can replace this connection.
+    pub name: u128,
+    pub kin: Kin,
+}
+
+/// The client's side.
 pub async fn introduce(
     stream: &Stream,
     secrets: &Secrets,
     replaces: u128,
-) -> Result<(Greeting, u128), ConnectError> {
+) -> Result<Introduced, ConnectError> {
     let hello = Hello::fresh();
     stream.write_all(hello.as_bytes()).await?;
-    let challenges = [hello.challenge.get(), receive::<Hello>(stream).await?.compatible_challenge()?];
+    let theirs = receive::<Hello>(stream).await?;
+    let (version, challenges) = (theirs.version()?, [hello.challenge.get(), theirs.challenge.get()]);
     let credentials = Credentials { proof: secrets.prove(CLIENT, challenges), replaces: replaces.into() };
     stream.write_all(credentials.as_bytes()).await?;
     let verdict = receive::<Verdict>(stream).await?;
@@ -113,7 +132,8 @@ pub async fn introduce(
     }
     let length = (verdict.greeting_bytes.get() as usize).min(Greeting::MAX_BYTES + 1);
     let greeting = Greeting::decode(&receive_bytes(stream, length).await?).ok_or(ConnectError::Foreign)?;
-    Ok((greeting, challenges[1]))
+    let kin = if version >= WITH_STRANDS { receive(stream).await? } else { Kin::default() };
+    Ok(Introduced { greeting, name: challenges[1], kin })
 }
 
 /// A client that has proved itself, and waits to be greeted.
@@ -122,6 +142,8 @@ pub struct Admitted {
     pub name: u128,
     /// The connection that must apply nothing more once this one has been greeted, or zero.
     pub replaces: u128,
+    /// Whether the client knows of strands.
+    pub has_strands: bool,
     proof: Proof,
 }
 
@@ -133,23 +155,21 @@ pub async fn admit(
 ) -> Result<Admitted, ConnectError> {
     let (theirs, hello) = (receive::<Hello>(stream).await?, Hello::fresh());
     stream.write_all(hello.as_bytes()).await?;
-    let challenges = [theirs.compatible_challenge()?, hello.challenge.get()];
+    let has_strands = theirs.version()? >= WITH_STRANDS;
+    let challenges = [theirs.challenge.get(), hello.challenge.get()];
     let credentials = receive::<Credentials>(stream).await?;
     if !delay.check(|| secrets.accepts(CLIENT, challenges, &credentials.proof)).await {
         stream.write_all(Verdict::new_zeroed().as_bytes()).await?;
         return Err(ConnectError::Secret);
     }
     let proof = secrets.prove(NODE, challenges);
-    Ok(Admitted { name: challenges[1], replaces: credentials.replaces.get(), proof })
+    Ok(Admitted { name: challenges[1], replaces: credentials.replaces.get(), has_strands, proof })
 }
 
 impl Admitted {
-    /// The handshake's last message.
-    pub fn welcome(&self, greeting: &Greeting) -> Vec<u8> {
-        let mut body = Vec::new();
-        greeting.encode(&mut body);
-        let verdict = Verdict { proof: self.proof, greeting_bytes: (body.len() as u32).into() };
-        [verdict.as_bytes(), &body].concat()
+    /// The handshake's last message. The greeting is [counted](Greeting::counted).
+    pub fn welcome(&self, greeting: &[u8], kin: Kin) -> Vec<u8> {
+        [&self.proof[..], greeting, if self.has_strands { kin.as_bytes() } else { &[] }].concat()
     }
 }
 

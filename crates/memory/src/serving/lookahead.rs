@@ -55,7 +55,7 @@ impl<'a, Find: Fn(&Request) -> Option<(&'a View, Range<usize>)>> Lookahead<'a, F
     #[inline]
     fn fetch(&mut self) {
         if let Some(request) = take(&mut self.unfetched)
-            && request.verb == Verb::Read as u16
+            && request.verb == Verb::Read as u8
             && let Some((view, range)) = (self.find)(&request)
         {
             view.prefetch(range.start..range.end.min(range.start + MOST_PREFETCHED_BYTES));

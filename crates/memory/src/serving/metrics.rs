@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use tenure_host::monitoring::{Monitored, exposition};
+use tenure_verbs::wire::Request;
 
 use super::Node;
 use crate::storage::{COMMIT_MICROSECONDS, Meters};
@@ -55,12 +56,13 @@ impl Monitored for Subject {
 #[rustfmt::skip]
 fn readings(node: &Node) -> String {
     let (storage, meters, traffic) = (&node.storage, &node.storage.meters, &node.traffic);
+    let [reads, bytes_out] = [&node.shortcut.reads, &node.shortcut.bytes_out].map(|count| count.load(Relaxed));
     let rows = [
-        ("connections", node.connections.borrow().len() as u64, "Admitted connections"),
-        ("reads_total", traffic.reads.get(), "READ verbs received"),
+        ("connections", node.connections.borrow().len() as u64, "Admitted links, which may share a connection"),
+        ("reads_total", traffic.reads.get() + reads, "READ verbs received"),
         ("mutations_total", storage.synced_count(), "Mutations synced since the disk was formatted"),
-        ("bytes_in_total", traffic.bytes_in.get(), "Bytes received"),
-        ("bytes_out_total", traffic.bytes_out.get(), "Bytes sent"),
+        ("bytes_in_total", traffic.bytes_in.get() + reads * Request::BYTES as u64, "Bytes received"),
+        ("bytes_out_total", traffic.bytes_out.get() + bytes_out, "Bytes sent"),
         ("queued_mutations", storage.queue_length(), "Mutations accepted and not yet answered"),
         ("journal_written_bytes_total", meters.journal_bytes.get(), "Bytes that commits wrote to the disk"),
         ("written_back_bytes_total", meters.write_back_bytes.get(), "Bytes that also went to the image file"),

@@ -10,8 +10,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures_util::future::{select, try_join};
-use tenure_host::{Instant, Signal, Stream, hooks};
-use tenure_verbs::buffers::{Outbox, Piece};
+use tenure_host::{Instant, Signal, hooks};
+use tenure_verbs::buffers::{Conduit, Outbox, Piece};
 use tenure_verbs::wire::{Reply, Status};
 use zerocopy::IntoBytes;
 
@@ -20,7 +20,7 @@ use crate::storage::{Asker, Image, Loan};
 
 /// A connection's reads wait while this much is due but unsent, which bounds what a client that never reads
 /// can cost. Bytes that only wait out the delay have a limit of their own, so that it does not cap throughput.
-const MOST_DUE_BYTES: usize = 128 << 10;
+pub(super) const MOST_DUE_BYTES: usize = 128 << 10;
 const MOST_QUEUED_BYTES: usize = 64 << 20;
 
 enum Part {
@@ -47,6 +47,7 @@ impl Piece for Part {
 
 #[derive(Default)]
 pub struct Replies {
+    pub strand: u8,
     outbox: RefCell<Outbox<Part>>,
     /// How many of the outbox's bytes, at its end, are waiting out the delay; and before them, are due.
     delayed_bytes: Cell<usize>,
@@ -71,8 +72,8 @@ impl Asker for Replies {
 }
 
 impl Replies {
-    pub fn new(welcome: &[u8]) -> Replies {
-        let replies = Replies::default();
+    pub fn new(strand: u8, welcome: &[u8]) -> Replies {
+        let replies = Replies { strand, ..Replies::default() };
         replies.queue(welcome, &[]);
         replies
     }
@@ -87,11 +88,11 @@ impl Replies {
 
     #[inline]
     pub fn reply(&self, tag: u32, status: Status, payload: &[u8], synced_count: u64) {
-        self.answer_with(Reply::new(status, tag, payload.len() as u32, synced_count), payload);
+        self.answer_with(Reply::new(status, self.strand, tag, payload.len() as u32, synced_count), payload);
     }
 
     pub fn reply_from(&self, tag: u32, loan: Rc<Loan>, length: usize, synced_count: u64) {
-        self.answer_with(Reply::new(Status::Done, tag, length as u32, synced_count), &[]);
+        self.answer_with(Reply::new(Status::Done, self.strand, tag, length as u32, synced_count), &[]);
         self.outbox.borrow_mut().push(Part::Lent(loan), length);
     }
 
@@ -106,7 +107,7 @@ impl Replies {
         let (heard, spoke) = (self.heard.take(), self.spoke.take());
         if (heard || self.owed.get() > 0) && !spoke && self.outbox.borrow().is_empty() {
             hooks::probe("memory: sent a heartbeat");
-            self.queue(Reply::new(Status::Heartbeat, 0, 0, synced_count).as_bytes(), &[]);
+            self.queue(Reply::new(Status::Heartbeat, self.strand, 0, 0, synced_count).as_bytes(), &[]);
         }
     }
 
@@ -140,7 +141,7 @@ impl Replies {
         self.closing.until(|| self.closed.get()).await;
     }
 
-    pub async fn send(&self, node: &Node, stream: &Stream) -> io::Result<Infallible> {
+    pub async fn send(&self, node: &Node, stream: &dyn Conduit) -> io::Result<Infallible> {
         Ok(try_join(self.release_forever(node), self.write_forever(node, stream)).await?.0)
     }
 
@@ -173,7 +174,7 @@ impl Replies {
         }
     }
 
-    async fn write_forever(&self, node: &Node, stream: &Stream) -> io::Result<Infallible> {
+    async fn write_forever(&self, node: &Node, stream: &dyn Conduit) -> io::Result<Infallible> {
         loop {
             self.released.until(|| self.due_bytes.get() > 0).await;
             poll_fn(|context| stream.poll_writable(context)).await;

@@ -10,13 +10,12 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::Arc;
 
 use bytes::{Buf, BytesMut};
 use futures_util::future::try_join;
-use tenure_host::{Signal, Stream, hooks};
+use tenure_host::{Signal, hooks};
 use tenure_verbs::ClockRegister;
-use tenure_verbs::buffers::Inbox;
+use tenure_verbs::buffers::{Conduit, Inbox};
 use tenure_verbs::wire::{Request, Status, Verb};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -37,11 +36,11 @@ const DEMANDS_AT_ONCE: usize = 16;
 /// mostly zeros.
 const SHORTEST_LONG_READ: usize = 8 << 10;
 /// After verbs that cover this much, the connection lets the others have a turn.
-const QUANTUM_BYTES: usize = 256 << 10;
+pub(super) const QUANTUM_BYTES: usize = 256 << 10;
 
 struct Requests<'a> {
     storage: &'a Storage,
-    view: Arc<View>,
+    view: &'a View,
     traffic: &'a Traffic,
     replies: &'a Rc<Replies>,
     share: Share,
@@ -73,10 +72,10 @@ enum Pause {
     Turn,
 }
 
-pub async fn receive(node: &Node, stream: &Stream, replies: &Rc<Replies>) -> io::Result<Infallible> {
+pub async fn receive(node: &Node, stream: &dyn Conduit, replies: &Rc<Replies>) -> io::Result<Infallible> {
     let requests = Requests {
         storage: &node.storage,
-        view: node.storage.image().view().clone(),
+        view: &node.shortcut.view,
         traffic: &node.traffic,
         replies,
         share: Share::default(),
@@ -93,6 +92,17 @@ pub(super) fn header(bytes: &[u8]) -> Option<Request> {
     Request::read_from_prefix(bytes).ok().map(|(request, _)| request)
 }
 
+pub(super) fn malformed() -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, "malformed request")
+}
+
+/// How much of what a read found is sent. To restore zeros the client copies the rest, so a few are cheaper to send.
+#[inline]
+pub(super) fn worth_sending(found: &[u8]) -> usize {
+    let trimmed = (found.len() >= SHORTEST_LONG_READ).then(|| without_trailing_zeros(found).len());
+    trimmed.filter(|&trimmed| trimmed < found.len() / 2).unwrap_or(found.len())
+}
+
 /// What a mutation expects, and what it writes.
 fn operands<'a>(request: &Request, message: &'a [u8]) -> (&'a [u8], &'a [u8]) {
     let (expected, new) = message[Request::BYTES..].split_at(request.expected_bytes.get() as usize);
@@ -100,7 +110,7 @@ fn operands<'a>(request: &Request, message: &'a [u8]) -> (&'a [u8], &'a [u8]) {
 }
 
 impl Requests<'_> {
-    async fn serve_forever(&self, node: &Node, stream: &Stream) -> io::Result<Infallible> {
+    async fn serve_forever(&self, node: &Node, stream: &dyn Conduit) -> io::Result<Infallible> {
         let (mut inbox, mut covered) = (Inbox::default(), 0);
         loop {
             self.replies.drained.until(|| self.has_room()).await;
@@ -123,7 +133,12 @@ impl Requests<'_> {
                 }
                 Some(pacer) => {
                     let mut quantum = BytesMut::with_capacity(pacer.quantum_bytes());
-                    stream.read(&mut quantum).await?;
+                    poll_fn(|context| stream.poll_readable(context)).await;
+                    match stream.try_read(&mut quantum)? {
+                        Some(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                        Some(_) => {}
+                        None => continue,
+                    }
                     pacer.take_turn(quantum.len(), message_bytes.max(quantum.len())).await;
                     inbox.bytes.extend_from_slice(&quantum);
                     quantum.len()
@@ -144,7 +159,7 @@ impl Requests<'_> {
 
     /// Serves the whole messages at the front of `input`, adding their work to `covered`.
     fn serve(&self, input: &mut BytesMut, covered: &mut usize) -> io::Result<Pause> {
-        let find = |request: &Request| Some((&*self.view, self.range(request)?));
+        let find = |request: &Request| Some((self.view, self.range(request)?));
         let (mut served, mut lookahead) = (0, Lookahead::start(input, find));
         if header(input).is_some_and(|first| first.is_unhurried != 0) {
             tenure_host::take_it_easy();
@@ -152,7 +167,7 @@ impl Requests<'_> {
         let pause = loop {
             let Some(request) = header(&input[served..]) else { break Pause::Input(0) };
             let verb =
-                request.verb().ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "malformed request"))?;
+                request.verb().filter(|_| request.strand == self.replies.strand).ok_or_else(malformed)?;
             let Some(message) = input.get(served..served + request.message_bytes()) else {
                 break Pause::Input(request.message_bytes());
             };
@@ -165,6 +180,7 @@ impl Requests<'_> {
             match verb {
                 Verb::Read => self.read(&request),
                 Verb::Write | Verb::Cas => self.mutate(&request, message),
+                Verb::Open | Verb::Close => return Err(malformed()),
             }
             served += message.len();
             *covered += Request::BYTES + request.length.get() as usize;
@@ -184,9 +200,7 @@ impl Requests<'_> {
     fn read(&self, request: &Request) {
         self.traffic.reads.update(|reads| reads + 1);
         match self.range(request) {
-            None if (request.address.get(), request.length.get())
-                == (ClockRegister::ADDRESS, ClockRegister::BYTES) =>
-            {
+            None if ClockRegister::is_asked_by(request) => {
                 let clock = ClockRegister::of_this_machine();
                 self.replies.reply(
                     request.tag.get(),
@@ -218,11 +232,7 @@ impl Requests<'_> {
 
     fn answer_long_read(&self, tag: u32, mut range: Range<usize>) {
         let (mut image, synced_count) = (self.storage.image(), self.storage.synced_count());
-        // To restore zeros the client copies the rest, so a few are cheaper to send.
-        let trimmed = without_trailing_zeros(image.read(&range)).len();
-        if trimmed < range.len() / 2 {
-            range.end = range.start + trimmed;
-        }
+        range.end = range.start + worth_sending(image.read(&range));
         match (!range.is_empty()).then(|| image.lend(range.clone())).flatten() {
             Some(loan) => self.replies.reply_from(tag, loan, range.len(), synced_count),
             None => self.replies.reply(tag, Status::Done, image.read(&range), synced_count),

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tenure_memory::{Config, Error};
+use tenure_memory::{Config, Error, Ports};
 use tenure_tls::{Tls, TrustArgs};
 
 use crate::exposure::ListenerTlsArgs;
@@ -80,7 +80,12 @@ pub fn run(args: Args) -> Result<()> {
         return serve(only, &tls);
     }
     let (ended, endings) = mpsc::channel();
-    for (number, config) in members.into_iter().enumerate() {
+    let (ports, lobbies) = Ports::new(members.len());
+    for number in 0..members.len().min(thread::available_parallelism()?.get()) {
+        start_port_thread(number, ports.clone(), members.clone(), tls.clone())?;
+    }
+    for (number, (config, lobby)) in members.into_iter().zip(lobbies).enumerate() {
+        let config = Config { lobby: Some(lobby), ..config };
         let (ended, tls) = (ended.clone(), tls.clone());
         thread::Builder::new()
             .name(format!("member-{number}"))
@@ -88,6 +93,20 @@ pub fn run(args: Args) -> Result<()> {
     }
     // The first failure ends the process.
     endings.recv()?
+}
+
+/// Returns once it listens.
+fn start_port_thread(number: usize, ports: Ports, members: Vec<Config>, tls: Tls) -> Result<()> {
+    let (listening, has_begun) = mpsc::channel();
+    let thread = thread::Builder::new().name(format!("ports-{number}")).spawn(move || -> Result<()> {
+        Ok(tls.block_on(async move {
+            let serving = tenure_memory::start_ports(ports, &members)?;
+            _ = listening.send(());
+            serving.await;
+            Ok::<(), Error>(())
+        })??)
+    })?;
+    has_begun.recv().or_else(|_| thread.join().expect("a panic ends the process"))
 }
 
 fn serve(config: &Config, tls: &Tls) -> Result<()> {
