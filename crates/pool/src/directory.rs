@@ -25,7 +25,7 @@ impl Pool {
             self.note_directory_change();
             Rc::new(Member::new(id, entry.clone()))
         };
-        let member = self.0.members.borrow_mut().entry(id).or_insert_with(new).clone();
+        let member = self.0.members.borrow_mut().get_or_insert_with(id, new).clone();
         let known = member.entry.borrow().clone();
         if entry <= known {
             return;
@@ -47,8 +47,15 @@ impl Pool {
         member.entry.replace(entry);
     }
 
+    /// For a private handle, which acts as if the member were at this stage.
+    pub(crate) fn suppose(&self, member: &Member, stage: Stage) {
+        member.entry.borrow_mut().stage = stage;
+        self.0.summary.take();
+    }
+
     fn note_directory_change(&self) {
         self.0.placement.take();
+        self.0.summary.take();
         self.0.directory_changes.update(|changes| changes + 1);
     }
 

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr};
 
+use crate::by_member::ByMember;
 use crate::records::{Entry, Stage, checksum, checksum_of, domain_of};
 use crate::spelling::are_one_name;
 use crate::{Layout, MemberId, Members, Pool};
@@ -38,7 +39,7 @@ impl Site {
 }
 
 pub(crate) struct Domains {
-    sites: BTreeMap<MemberId, Site>,
+    sites: ByMember<Site>,
     /// By [`zones_by_spelling`].
     zones: BTreeMap<u32, u32>,
     /// Among the members that take new segments.
@@ -99,8 +100,8 @@ impl Domains {
             let (domain, is_active) = (zones[&entry.domain], entry.stage == Stage::Active);
             (id, Site { host, zone, is_named: is_named && !entry.has_no_zone, domain, is_active })
         };
-        let sites = BTreeMap::from_iter(directory.iter().map(site));
-        let has_names = sites.iter().any(|(&id, site)| is_in_ring(id) && site.is_named);
+        let sites = ByMember::from_iter(directory.iter().map(site));
+        let has_names = sites.iter().any(|(id, site)| is_in_ring(id) && site.is_named);
         let spans = |place: fn(&Site) -> u64| {
             BTreeSet::from_iter(sites.values().filter(|site| site.is_active).map(place)).len() > 1
         };
@@ -164,7 +165,7 @@ impl Domains {
                 let mixed = checksum_of(&[&draw.to_le_bytes(), &member.0.to_le_bytes()]);
                 mixed.wrapping_mul(mixed.rotate_left(32) | 1)
             };
-            let best = candidates.map(|(&member, _)| (sharing(member), rank(member), member)).min();
+            let best = candidates.map(|(member, _)| (sharing(member), rank(member), member)).min();
             if let Some((_, _, member)) = best.filter(|&(shared, ..)| shared < sharing(seat)) {
                 *seats = others.into_iter().chain([member]).collect();
             }
@@ -192,7 +193,7 @@ impl Pool {
     /// The members that take new segments, by zone.
     pub fn zones(&self) -> Vec<Vec<MemberId>> {
         let mut zones = BTreeMap::<u64, Vec<MemberId>>::new();
-        for (&member, site) in self.placement().domains.sites.iter().filter(|(_, site)| site.is_active) {
+        for (member, site) in self.placement().domains.sites.iter().filter(|(_, site)| site.is_active) {
             zones.entry(site.stated_zone()).or_default().push(member);
         }
         zones.into_values().collect()
@@ -258,7 +259,7 @@ mod tests {
     }
 
     fn with_first(domains: &Domains) -> Vec<Sharing> {
-        domains.sites.keys().skip(1).map(|&other| domains.sharing(MemberId(0), other)).collect()
+        domains.sites.iter().skip(1).map(|(other, _)| domains.sharing(MemberId(0), other)).collect()
     }
 
     #[test]

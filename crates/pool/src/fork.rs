@@ -118,7 +118,7 @@ impl Pool {
 
     /// The entries of all the members known, as one disk has them.
     pub(crate) async fn read_entries(&self, link: &Link) -> Result<Vec<Option<Entry>>, LinkLost> {
-        let count = self.0.members.borrow().keys().last().map_or(0, |last| u32::from(last.0) + 1);
+        let count = self.0.members.borrow().values().last().map_or(0, |last| u32::from(last.id.0) + 1);
         self.read_first_entries(link, count).await
     }
 
@@ -346,7 +346,7 @@ impl Pool {
             let seats = self.seats(partition as u16);
             chosen.iter().filter(|member| seats.contains(&member.id)).count() > 1
         };
-        let is_quorum = chosen.len() >= self.0.members.borrow().len().min(2)
+        let is_quorum = chosen.len() >= self.0.members.borrow().values().count().min(2)
             && (self.needs_witnesses()
                 || chosen.iter().any(|member| !self.is_active(member.id))
                 || (0..self.layout().partitions).any(has_two_seats));

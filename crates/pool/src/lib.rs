@@ -6,6 +6,7 @@
 
 mod admission;
 mod alias;
+mod by_member;
 mod dealing;
 mod departure;
 mod directory;

@@ -136,7 +136,7 @@ async fn without_refused(pool: &Pool) -> Result<Pool, PoolError> {
     let private = private_copy(pool)?;
     for id in pool.members() {
         if let Err(PoolError::Refused { .. }) = pool.link(id, Lane::Request).await {
-            private.member(id)?.entry.borrow_mut().stage = Stage::Lost;
+            private.suppose(&*private.member(id)?, Stage::Lost);
         }
     }
     Ok(private)
@@ -163,7 +163,7 @@ pub(crate) fn excusing(pool: &Pool, id: MemberId, disk: &Disk) -> Result<Pool, P
     member.excused.set(true);
     member.is_declared.set(true);
     let stage = member.entry.borrow().stage.min(Stage::Leaving);
-    member.entry.borrow_mut().stage = stage;
+    private.suppose(&member, stage);
     Ok(private)
 }
 
@@ -211,7 +211,7 @@ impl Pool {
     /// A private handle on the pool as it would be if the member were declared lost.
     pub fn without(&self, id: MemberId) -> Result<Pool, PoolError> {
         let private = private_copy(self)?;
-        private.member(id)?.entry.borrow_mut().stage = Stage::Lost;
+        private.suppose(&*private.member(id)?, Stage::Lost);
         Ok(private)
     }
 }

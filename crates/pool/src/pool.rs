@@ -11,6 +11,7 @@ use bytes::Bytes;
 use tenure_host::{Instant, Signal};
 use tenure_verbs::{Link, Secrets, Traffic};
 
+use crate::by_member::ByMember;
 use crate::fork::ForkNews;
 use crate::member::Member;
 use crate::name::Naming;
@@ -46,7 +47,8 @@ pub(crate) struct Shared {
     pub belief: Belief,
     /// Computed when first needed after a change of the directory.
     pub placement: RefCell<Option<Placement>>,
-    pub members: RefCell<BTreeMap<MemberId, Rc<Member>>>,
+    pub members: RefCell<ByMember<Rc<Member>>>,
+    pub summary: RefCell<Summary>,
     pub directory_changes: Cell<u64>,
     /// The given addresses that the directory lacks, and at which no member has answered.
     pub unexplained_addresses: RefCell<Vec<String>>,
@@ -73,6 +75,14 @@ pub(crate) struct Shared {
     pub is_evening_asked: Cell<bool>,
 }
 
+/// What takes a pass over all the members, and is asked for with every beat or for every partition. Each part is worked out
+/// when first needed after a change of the directory.
+#[derive(Default)]
+pub(crate) struct Summary {
+    keepers: OnceCell<Vec<Rc<Member>>>,
+    departures: OnceCell<u16>,
+}
+
 /// What background tasks hold between rounds, so that they end with the last [`Pool`].
 pub(crate) struct WeakPool(Weak<Shared>);
 
@@ -91,6 +101,7 @@ impl Pool {
             belief: Belief::default(),
             placement: RefCell::default(),
             members: RefCell::default(),
+            summary: RefCell::default(),
             directory_changes: Cell::default(),
             unexplained_addresses: RefCell::default(),
             keeps_to_one_side: Cell::default(),
@@ -176,7 +187,8 @@ impl Pool {
                 + 2 * u64::from(entry.returns)
                 + (entry.stage as u64).saturating_sub(Stage::Active as u64)
         };
-        self.0.members.borrow().values().map(steps).sum::<u64>().min(u16::MAX.into()) as u16
+        let count = || self.0.members.borrow().values().map(steps).sum::<u64>().min(u16::MAX.into()) as u16;
+        *self.0.summary.borrow().departures.get_or_init(count)
     }
 
     /// C13: whether an operator has declared the member lost, and has not given it a new disk.
@@ -195,12 +207,19 @@ impl Pool {
     }
 
     pub(crate) fn member(&self, id: MemberId) -> Result<Rc<Member>, PoolError> {
-        self.0.members.borrow().get(&id).cloned().ok_or(PoolError::UnknownMember(id))
+        let Some(member) = self.0.members.borrow().get(&id).cloned() else {
+            return Err(PoolError::UnknownMember(id));
+        };
+        Ok(member)
     }
 
     /// The first members. With two copies they are on different hosts and in different zones where possible. One change of
     /// the directory replaces one of them, so the others tell of it.
     pub(crate) fn keepers(&self) -> Vec<Rc<Member>> {
+        self.0.summary.borrow().keepers.get_or_init(|| self.choose_keepers()).clone()
+    }
+
+    fn choose_keepers(&self) -> Vec<Rc<Member>> {
         if self.needs_witnesses() {
             return self.first_members(KEEPERS);
         }
@@ -307,7 +326,11 @@ impl Pool {
 
     /// Zero for a member that this worker has not yet heard of.
     pub fn segment_count(&self, member: MemberId) -> u32 {
-        self.member(member).map_or(0, |member| self.0.layout.segments_in(member.entry.borrow().size))
+        self.0
+            .members
+            .borrow()
+            .get(&member)
+            .map_or(0, |member| self.0.layout.segments_in(member.entry.borrow().size))
     }
 
     pub fn segment_address(&self, _member: MemberId, index: u32) -> u64 {

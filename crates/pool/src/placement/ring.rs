@@ -5,6 +5,7 @@
 //! seldom share one.
 
 use super::{Directory, sharing};
+use crate::by_member::ByMember;
 use crate::{Layout, MemberId, Members};
 
 /// A departed member's run of seats is given out in this many pieces.
@@ -13,7 +14,7 @@ const PIECES: u32 = 8;
 pub(super) struct Ring {
     partitions: u32,
     /// In the ring's order.
-    members: Vec<MemberId>,
+    places: ByMember<usize>,
     /// The seats of each run.
     runs: Vec<Members>,
 }
@@ -36,7 +37,8 @@ impl Ring {
             }
             seats
         };
-        Ring { partitions: layout.partitions, runs: members.iter().map(seats_from).collect(), members: ring }
+        let runs = members.iter().map(seats_from).collect();
+        Ring { partitions: layout.partitions, runs, places: ring.into_iter().zip(0..).collect() }
     }
 
     pub fn piece_of(&self, partition: u32) -> u32 {
@@ -49,9 +51,9 @@ impl Ring {
 
     /// Steps from the partition's three places. Zero for a member that has no place.
     pub fn distance(&self, partition: u32, member: MemberId) -> usize {
-        let place = |member| self.members.iter().position(|&other| other == member);
+        let place = |member| self.places.get(&member).copied();
         let Some((place, first)) = place(member).zip(place(self.seats(partition)[0])) else { return 0 };
-        let steps = place.abs_diff((first + 1) % self.members.len());
-        steps.min(self.members.len() - steps).saturating_sub(1)
+        let steps = place.abs_diff((first + 1) % self.runs.len());
+        steps.min(self.runs.len() - steps).saturating_sub(1)
     }
 }
