@@ -10,7 +10,7 @@ mod replies;
 mod requests;
 mod trunk;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
@@ -36,7 +36,7 @@ use self::pipe::{Bell, Pipe};
 use self::ports::{Caller, Shortcut};
 pub use self::ports::{Lobby, Ports};
 use self::replies::Replies;
-use crate::storage::{self, Storage, View};
+use crate::storage::{self, Storage};
 use crate::{Disk, Error};
 
 const SUMMONS_INTERVAL: Duration = Duration::from_secs(1);
@@ -81,21 +81,23 @@ struct Node {
     connections: RefCell<BTreeMap<u128, Rc<Replies>>>,
     traffic: Traffic,
     shortcut: Arc<Shortcut>,
+    has_ended: Cell<bool>,
 }
 
 /// C2: port threads outlive a boot, and would go on confirming its leases from its image.
-struct EndOfBoot(Arc<View>);
+struct EndOfBoot(Rc<Node>);
 
 impl Drop for EndOfBoot {
     fn drop(&mut self) {
         if !hooks::sabotaged("C2.view") {
-            self.0.close();
+            self.0.shortcut.view.close();
         }
+        self.0.has_ended.set(true);
+        self.0.connections.borrow().values().for_each(|replies| replies.close());
     }
 }
 
-/// Recovers the array and serves it, on the current runtime, until the disk fails. The caller must then drop
-/// the runtime, which closes the connections.
+/// Recovers the array and serves it, on the current runtime, until the disk fails. Its connections then close.
 ///
 /// A new disk's areas hold zeros: [`crate::image_area_bytes`] in the image, and eight blocks or more in the
 /// journal. A mutation that carries more than a quarter of the journal is refused as out of range.
@@ -121,7 +123,6 @@ pub async fn serve_monitored(
     }
     let storage = storage::recover(&disk, options.size).await?;
     let view = storage.image().view().clone();
-    let _end_of_boot = EndOfBoot(view.clone());
     let node = Rc::new(Node {
         storage,
         shortcut: Arc::new(Shortcut { view, size: options.size, reads: 0.into(), bytes_out: 0.into() }),
@@ -130,7 +131,9 @@ pub async fn serve_monitored(
         options,
         connections: RefCell::default(),
         traffic: Traffic::default(),
+        has_ended: Cell::new(false),
     });
+    let _end_of_boot = EndOfBoot(node.clone());
     subject.0.get_or_init(|| node.clone());
     subject.1.recovered.get_or_init(|| ());
     node.storage.image().populate_in_background(node.options.populating_threads);
@@ -186,6 +189,9 @@ impl Node {
         [name, replaces]: [u128; 2],
         welcome: impl FnOnce(&[u8]) -> Vec<u8>,
     ) -> io::Result<()> {
+        if self.has_ended.get() {
+            return Ok(());
+        }
         if let Some(predecessor) = self.connections.borrow().get(&replaces) {
             hooks::probe("memory: a connection replaced one that was still open");
             predecessor.close();

@@ -61,6 +61,7 @@ impl Pool {
             return Err(member.refused(Refusal::Lost));
         }
         let (address, secrets) = (member.address(), &self.0.secrets);
+        let lane = if hooks::provoke("pool: a link shares another lane's connection") { 0 } else { lane };
         let link = match previous {
             Some(previous) => previous.reconnect(&address, secrets).await,
             None => Link::connect_in_lane(&address, secrets, self.0.traffic.clone(), lane).await,

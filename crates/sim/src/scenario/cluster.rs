@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use tenure_host::{Listener, sleep};
-use tenure_memory::{Error, image_area_bytes};
+use tenure_memory::{Entrance, Error, Ports, image_area_bytes};
 use tenure_pool::Pool;
 use tenure_users::Acl;
 use tenure_verbs::Secrets;
@@ -204,9 +204,22 @@ impl Cluster {
         };
         let (address, disk, own) = (node.address(), Mounted(node.drive.clone()), process.clone());
         let supervised = node.clone();
+        // As one of several members in a process is.
+        let is_scripted = self.setup.drill.is_some() || matches!(self.setup.theme, Theme::Evening(_));
+        let is_behind_ports = !is_scripted && self.world.dice.one_in(3);
+        let lobby = is_behind_ports.then(|| {
+            let ((ports, mut lobbies), address) = (Ports::new(1), address.clone());
+            process.spawn_thread(&self.world, async move {
+                let Ok(listener) = Listener::bind(&address) else { return };
+                ports.serve(vec![listener], Secrets::none()).await
+            });
+            Ok(Entrance::Lobby(lobbies.remove(0)))
+        });
         process.spawn_thread(&self.world, async move {
-            let Ok(listener) = Listener::bind(&address) else { return };
-            let Err(error) = tenure_memory::serve(listener, disk, options).await;
+            let Ok(entrance) = lobby.unwrap_or_else(|| Listener::bind(&address).map(Entrance::from)) else {
+                return;
+            };
+            let Err(error) = tenure_memory::serve(entrance, disk, options).await;
             workload.world.note(format_args!("exits: {error}"));
             supervised.is_dismissed.set(matches!(error, Error::Dismissed));
             supervised.has_forgotten.update(|had| had || supervised.is_dismissed.get());

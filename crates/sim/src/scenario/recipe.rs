@@ -391,6 +391,7 @@ impl Recipe {
             "C26" | "C26.history" | "C26.root" | "C26.watch" | "C45" | "C46" => Recipe::Drill(Drill::Clones),
             "C34" => Recipe::Drill(Drill::MixedCopies),
             "D3" => Recipe::Drill(Drill::DamagedEnd),
+            "S210.number" | "S211.order" | "S212.order" | "C2.view" => Recipe::Drill(Drill::Siblings),
             "C26.alias" => Recipe::Drill(Drill::PlainCopy),
             "C48" => Recipe::Drill(Drill::OutdatedCopy),
             "C20.dropped" => Recipe::Drill(Drill::AbandonedDrain),

@@ -40,6 +40,7 @@ mod searching;
 mod seats;
 mod server;
 mod sharing;
+mod siblings;
 mod slow_nodes;
 mod steady;
 mod stranding;
@@ -241,6 +242,8 @@ pub enum Drill {
     Refills,
     /// A drill: the last batches of a journal are damaged
     DamagedEnd,
+    /// A drill: links to the members of one process share a connection, while one closes, restarts or hangs
+    Siblings,
     /// A drill: one machine's wall clock after another is hours wrong
     WrongClock,
     /// A drill: a wrong clock meets only one other
@@ -357,6 +360,7 @@ impl Drill {
             Drill::SlowCallers => sharing::apply(setup),
             Drill::Relays | Drill::Followers => relays::apply(setup),
             Drill::Refills => placing::apply(setup),
+            Drill::Siblings => siblings::apply(setup),
             Drill::DeletesInABurst => bursts::apply(setup),
             Drill::SteadyOverwrites => steady::apply(setup),
             _ => {}
@@ -400,6 +404,7 @@ impl Drill {
             Drill::PlainCopy => told(clones::meet_a_plain_copy(cluster).await),
             Drill::OutdatedCopy => told(clones::read_an_outdated_copy(cluster).await),
             Drill::MixedCopies => told(clones::mix_copies_with_the_original(cluster).await),
+            Drill::Siblings => told(siblings::share_a_connection(cluster).await),
             Drill::DamagedEnd => told(marks::damage_the_journals_end(cluster).await),
             Drill::NewerSeats => told(levels::wake_to_newer_seats(cluster).await),
             Drill::RestartBesideTheDead => told(suspensions::restart_beside_the_dead(cluster).await),
