@@ -40,7 +40,7 @@ impl Runner {
         let stop = mailbox.postbox();
         let thread = thread::spawn(move || {
             let life = life(report);
-            let run = async move { drop(select(pin!(life), pin!(mailbox.receive(&mut Vec::new()))).await) };
+            let run = async move { _ = select(pin!(life), pin!(mailbox.receive(&mut Vec::new()))).await };
             tenure_host::os::block_on(run).expect("an event loop")
         });
         let runner = Runner { stop, thread: Some(thread) };

@@ -40,6 +40,9 @@ enum Slot {
     Answered(Result<Answer, LinkLost>),
 }
 
+/// A mutation, with what it expects and what it writes.
+type Unsent = (Request, Vec<u8>, Bytes);
+
 pub struct Strand {
     pub trunk: Rc<Trunk>,
     number: u8,
@@ -52,8 +55,8 @@ pub struct Strand {
     just_answered: Cell<(usize, usize)>,
     /// The mutations that have gone to the trunk, and are unanswered.
     used_credit_bytes: Cell<usize>,
-    /// S212: later ones wait here, in order, with what they expect and what they write.
-    backlog: RefCell<VecDeque<(Request, Box<[u8]>, Bytes)>>,
+    /// S212: later ones wait here, in order.
+    backlog: RefCell<VecDeque<Unsent>>,
     loss: Cell<Option<LinkLost>>,
     was_silent_when_lost: Cell<bool>,
     ended: Signal,
