@@ -95,7 +95,7 @@ fn reads_beside_mutations_are_whole_and_in_order() {
         let painter = link(&nodes[1], &Rc::default()).await;
         let paint = async {
             for rounds in Vec::from_iter(1..=4000u32).chunks(20) {
-                let coat = |round: u32| [round].repeat(if round % 5 == 0 { 1 } else { length / 4 });
+                let coat = |round: u32| [round].repeat(if round.is_multiple_of(5) { 1 } else { length / 4 });
                 let write =
                     |&round| painter.write(address, length as u32, coat(round).as_bytes().to_vec().into());
                 assert!(join_all(rounds.iter().map(write)).await.iter().all(Result::is_ok));
