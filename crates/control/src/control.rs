@@ -17,7 +17,7 @@ use crate::planner::PlannerHandle;
 use crate::shared::{Shared, Stats};
 use crate::succession::timing::{BEAT, LONGEST};
 use crate::view::View;
-use crate::worker::{CellId, Identity, MAX_ADDRESS_BYTES, NodeId, State};
+use crate::worker::{CellId, Identity, MAX_ADDRESS_BYTES, NodeId, State, Zone};
 
 /// A leaver goes with partitions in hand once it has for this long neither served any nor got rid of one.
 const USELESS_STAY: Duration = Duration::from_secs(10);
@@ -49,7 +49,8 @@ impl Control {
         if identity.address.len() > MAX_ADDRESS_BYTES {
             return Err(AddressTooLong(identity.address.len()));
         }
-        let heartbeat = Heartbeat::new(pool.clone(), leases.clone(), Report::new(identity));
+        let report = Report { zone: Some(Zone::new(pool.own_zone())), ..Report::new(identity) };
+        let heartbeat = Heartbeat::new(pool.clone(), leases.clone(), report);
         let shared = Rc::new(Shared::new(pool, heartbeat));
         spawn(ControlLoop::new(shared.clone(), leases, holder, planner).run());
         Ok(Control { shared, breaks: Rc::default(), lister_checks: Rc::default() })

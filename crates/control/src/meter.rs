@@ -8,7 +8,7 @@ use tenure_pool::{PartitionId, Pool};
 
 use crate::bars::Bars;
 use crate::board::cell::REPORT_BYTES;
-use crate::board::report::{Effort, LEAST_HOT_RATE, LIST_LIMIT, Limit, Rate, Report, Visits};
+use crate::board::report::{Effort, LEAST_HOT_RATE, LIST_LIMIT, Limit, NEAR_PERCENT, Rate, Report, Visits};
 use crate::holder::Holder;
 use crate::promptness::Delays;
 use crate::shared::Shared;
@@ -27,6 +27,8 @@ const SMOOTHING: f32 = 0.16;
 const SHIFT_SHARE: f32 = 0.15;
 /// ...and this many standard deviations of a count.
 const SHIFT_DEVIATIONS: f32 = 5.0;
+/// M25: and this many times what its samples have strayed by. Where it is alone, nothing else tells a stall from a shift.
+const SHIFT_STRAYS: f32 = 4.0;
 /// A partition that has just arrived has no requests, and then a backlog.
 const SETTLED_SAMPLES: u32 = 6;
 /// Looking for shifts at each tick must cost little beside the requests, so it takes this many a second for each partition.
@@ -37,8 +39,7 @@ const FLARE: u32 = 4;
 const STRAINED: f32 = 500_000.0;
 /// Clients that wait for the slowest worker send to all the others in bursts, so those are strained too, and yet have room.
 const SATURATED: f32 = 900_000.0;
-/// A worker will soon be short once it is busy for this many. That is at about 70% of its capacity (journal/busyness.md).
-const NEAR: f32 = 600_000.0;
+const NEAR: f32 = 10_000.0 * NEAR_PERCENT as f32;
 /// The pool holds a worker back once its unfinished requests are this long's worth, and more than a few slow ones.
 const QUEUEING: Duration = Duration::from_millis(20);
 const SHORTEST_QUEUE: usize = 100;
@@ -49,11 +50,13 @@ struct Gauge {
     samples: u32,
     latest_per_second: f32,
     per_second: f32,
+    /// How far samples have been from that, in the mean.
+    stray: f32,
 }
 
 impl Gauge {
     fn new(count: u64) -> Gauge {
-        Gauge { count, samples: 0, latest_per_second: 0.0, per_second: 0.0 }
+        Gauge { count, samples: 0, latest_per_second: 0.0, per_second: 0.0, stray: 0.0 }
     }
 
     fn sample(self, count: u64, seconds: f32) -> Gauge {
@@ -66,6 +69,11 @@ impl Gauge {
             samples,
             latest_per_second: rate,
             per_second: self.per_second + weight * (rate - self.per_second),
+            stray: if samples == 1 {
+                0.0
+            } else {
+                self.stray + weight * ((rate - self.per_second).abs() - self.stray)
+            },
         }
     }
 
@@ -79,6 +87,7 @@ impl Gauge {
         self.samples >= SETTLED_SAMPLES
             && (latest > 1.5 * most || latest < 0.5 * least)
             && change > (SHIFT_SHARE * all.0).max(SHIFT_DEVIATIONS * (latest.max(usual) / seconds).sqrt())
+            && change > SHIFT_STRAYS * self.stray * (REPORT_PERIOD.as_secs_f32() / seconds).sqrt()
     }
 
     /// A mean would take a second to show a shift. That began within this sample, so the next replaces it too.
@@ -361,6 +370,17 @@ mod tests {
         assert!(!shifts(1000, 2000, 1.0) && !shifts(10_000, 30_000, 3.0) && !shifts(10_000, 1000, 0.1));
         let shifted = Gauge::new(0).sample(100, 0.1).sample(600, 0.1).shifted();
         assert_eq!([shifted, shifted.sample(1500, 0.1)].map(|it| it.per_second.round()), [5000.0, 9000.0]);
+    }
+
+    #[test]
+    fn the_stalls_and_bursts_of_a_lone_partition_are_no_shifts() {
+        let add = |gauge: Gauge, more: u64| gauge.sample(gauge.count + more, 0.1);
+        let shifts = |counts: [u64; 2], next| {
+            let gauge = counts.into_iter().cycle().take(20).fold(Gauge::new(0), add);
+            gauge.shifts(add(gauge, next), (gauge.per_second, 10.0 * next as f32), 0.1)
+        };
+        assert!(shifts([4000, 4000], 500) && shifts([4000, 4000], 8000));
+        assert!(!shifts([2800, 5200], 500) && !shifts([2800, 5200], 8000) && shifts([2800, 5200], 12_000));
     }
 
     #[test]

@@ -33,6 +33,17 @@ impl ProcessId {
     }
 }
 
+/// Enough of a zone's name to tell it from the few others of a fleet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Zone([u8; 2]);
+
+impl Zone {
+    /// The default stands for none.
+    pub(crate) fn new(checksum: Option<u32>) -> Zone {
+        checksum.map_or_else(Zone::default, |it| Zone((it as u16).max(1).to_le_bytes()))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     pub node: NodeId,

@@ -14,6 +14,11 @@ impl Pool {
             .any(|member| self.placement().domains.is_in(member, domain_of(Some(name), "")))
     }
 
+    /// A checksum of its name, if this worker has been told that.
+    pub fn own_zone(&self) -> Option<u32> {
+        self.0.own_domain.get()
+    }
+
     /// Whether the partition's segments usually have no copy in this worker's zone.
     pub fn is_far_from(&self, partition: PartitionId) -> bool {
         let is_far = |seat: MemberId| self.member(seat).is_ok_and(|member| member.is_far.get());

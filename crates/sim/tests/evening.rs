@@ -25,7 +25,9 @@ fn judge(report: &EveningReport) -> Result<(), String> {
             Phase { failed: 1.., .. } => "requests failed",
             Phase { is_dealt: false, .. } => "a node had no partitions, or kept some after it had gone",
             Phase { takeovers: 1.., .. } if !has_lost_nodes => "partitions were taken, and not handed over",
-            Phase { name: "growth", .. } if 2 * phase.moves > 3 * phase.necessary_moves => "too many moves",
+            Phase { name: "growth" | "zone lost", .. } if 2 * phase.moves > 3 * phase.necessary_moves => {
+                "too many moves"
+            }
             // One node's share, to relieve one that is short of capacity.
             Phase { name: "peak", moves: 17.., .. } => "partitions moved with no event",
             _ if phase.requests < 1000 || phase.mean_running_percent < 10 => "there was hardly any load",

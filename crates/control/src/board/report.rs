@@ -9,12 +9,14 @@ use crate::bars::Bars;
 use crate::intake::FIRST_ROOM;
 use crate::promptness::Promptness;
 use crate::reach::Reach;
-use crate::worker::{Identity, State};
+use crate::worker::{Identity, State, Zone};
 
 /// The most entries in each of a report's short lists.
 pub const LIST_LIMIT: usize = 4;
 /// Below this many requests a second for one slot, any node copes alone.
 pub const LEAST_HOT_RATE: f64 = 30_000.0;
+/// A worker will soon be short once it is this busy. That is at about 70% of its capacity (journal/busyness.md).
+pub const NEAR_PERCENT: u8 = 60;
 const OVERRUN_PERCENT: u8 = 85;
 
 /// Requests a second in one byte: ten steps to a doubling, so within 4% from 1 to 44 million.
@@ -60,6 +62,11 @@ pub struct Effort {
 impl Effort {
     pub fn is_strained(self) -> bool {
         matches!(self.limit, Limit::Processor | Limit::Strain)
+    }
+
+    /// Its requests queue, or it is behind, though it has time to spare.
+    pub fn is_held_up(self) -> bool {
+        !matches!(self.limit, Limit::None | Limit::Near) && self.busy_percent < NEAR_PERCENT
     }
 
     /// It is within about a tenth of its capacity (journal/busyness.md).
@@ -150,6 +157,9 @@ pub struct Report {
     pub shifts: u8,
     /// By how many thousandths the rates' exact sum is more than that of the rounded ones.
     pub rounding: i8,
+    /// It follows the rest, where earlier releases do not look. `None` from those, which know of no planned heirs either.
+    #[serde(skip)]
+    pub zone: Option<Zone>,
 }
 
 impl Report {
@@ -180,11 +190,13 @@ impl Report {
             far: Bars::default(),
             shifts: 0,
             rounding: 0,
+            zone: Some(Zone::default()),
         }
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Option<Report> {
-        postcard::from_bytes(bytes).ok()
+        let (report, rest) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Report { zone: postcard::from_bytes(rest).ok(), ..report })
     }
 
     pub(crate) fn sum_of_rates(&self) -> f32 {
@@ -204,13 +216,14 @@ impl Report {
 
     /// How many entries of `busiest` usually fit.
     pub(crate) fn room_for_busiest(&self, most_bytes: usize) -> usize {
-        const OTHER_FIELDS_BYTES: usize = 93;
+        const OTHER_FIELDS_BYTES: usize = 95;
         let bars_bytes = self.bars.0.checked_ilog2().unwrap_or(0) as usize / 7;
         most_bytes.saturating_sub(OTHER_FIELDS_BYTES + self.identity.address.len() + bars_bytes) / 3
     }
 
     pub(super) fn encode(&self, most_bytes: usize) -> Vec<u8> {
-        let bytes = postcard::to_stdvec(self).expect("a report has only plain fields");
+        let bytes = postcard::to_stdvec(&(self, self.zone.unwrap_or_default()));
+        let bytes = bytes.expect("a report has only plain fields");
         if bytes.len() <= most_bytes {
             return bytes;
         }
@@ -219,7 +232,8 @@ impl Report {
             && shorter.disputes.pop().is_none()
             && shorter.busy_slots.pop().is_none()
         {
-            (shorter.bars, shorter.promptness, shorter.slow_member) = Default::default();
+            (shorter.bars, shorter.far, shorter.promptness, shorter.slow_member) = Default::default();
+            shorter.bytes_per_move = 0;
             shorter.pool_bytes_per_second = self.pool_bytes_per_second.min(u32::MAX.into());
             assert_ne!(shorter, *self, "the other fields are bounded");
         }
@@ -254,8 +268,18 @@ pub(crate) mod tests {
             }),
             slow_member: Some(u16::MAX),
             bars: Bars(u128::MAX),
+            far: Bars(u128::MAX),
             ..Report::new(Identity { node: NodeId(u128::MAX), process: ProcessId::new(0), address })
         }
+    }
+
+    #[test]
+    fn the_zone_follows_what_earlier_releases_read_and_write() {
+        let report = Report { zone: Some(Zone::new(Some(7))), ..largest_report() };
+        let (earlier, bytes) = (Report { zone: None, ..report.clone() }, report.encode(usize::MAX));
+        assert_eq!(Report::decode(&bytes), Some(report));
+        assert_eq!(postcard::from_bytes(&bytes), Ok(earlier.clone()));
+        assert_eq!(Report::decode(&postcard::to_stdvec(&earlier).unwrap()), Some(earlier));
     }
 
     #[test]

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tenure_pool::PartitionId;
 
+use super::contingency::Provision;
 use super::{Placement, Plan, Relays, Version};
 use crate::listers::Listers;
 use crate::worker::{CellId, Occupant, Worker};
@@ -13,16 +14,18 @@ use crate::worker::{CellId, Occupant, Worker};
 /// What release 0.3.0 kept in a plan for scans. It is read past.
 type Retired = Option<(u64, u8, u32, Vec<(PartitionId, Option<CellId>)>)>;
 
-/// The order of the fields is the stored format. The [`Listers`] and whether the pool is on one machine follow, if
-/// either has changed.
+/// `(first partition, count, what each now has)`.
+type Runs<T> = Vec<(PartitionId, u16, T)>;
+
+/// The order of the fields is the stored format. The [`Listers`] and whether the pool is on one machine follow, and then
+/// the changes to the contingency, as far as the last that has changed. A release reads as much of this as it knows.
 #[derive(Serialize, Deserialize)]
 struct Changes {
     planner: Option<Occupant>,
     departed: Vec<CellId>,
     /// New or changed.
     workers: Vec<Rc<Worker>>,
-    /// `(first, count, placement)`.
-    runs: Vec<(PartitionId, u16, Placement)>,
+    runs: Runs<Placement>,
     /// The whole table, if it has changed.
     relays: Option<Relays>,
     retired: Option<Retired>,
@@ -38,16 +41,7 @@ pub struct Delta {
 
 impl Delta {
     pub fn between(old: &Plan, new: &Plan) -> Delta {
-        let mut runs: Vec<(PartitionId, u16, Placement)> = Vec::new();
-        for (partition, placement) in new.placements() {
-            match runs.last_mut() {
-                Some((first, count, same)) if *first + *count == partition && *same == placement => {
-                    *count += 1
-                }
-                _ if old.placements[usize::from(partition)] == placement => {}
-                _ => runs.push((partition, 1, placement)),
-            }
-        }
+        let runs = changed_runs(&old.placements, &new.placements);
         let (mut departed, mut workers) = (Vec::new(), Vec::new());
         if !Rc::ptr_eq(&old.workers, &new.workers) {
             departed.extend(old.workers.keys().filter(|cell| !new.workers.contains_key(cell)));
@@ -58,7 +52,10 @@ impl Delta {
         let Plan { planner, counts_pool_work, .. } = *new;
         let changes = Changes { planner, departed, workers, runs, relays, retired: None, counts_pool_work };
         let rest = (&new.listers, new.is_pool_on_one_machine);
-        let changes = if rest == (&old.listers, old.is_pool_on_one_machine) {
+        let changes = if old.contingency != new.contingency {
+            let provisions = changed_runs(&old.contingency.provisions, &new.contingency.provisions);
+            postcard::to_stdvec(&(changes, rest, provisions, new.contingency.is_level))
+        } else if rest == (&old.listers, old.is_pool_on_one_machine) {
             postcard::to_stdvec(&changes)
         } else {
             postcard::to_stdvec(&(changes, rest))
@@ -77,10 +74,16 @@ impl Delta {
 
     /// `None` if the changes do not decode, or name a partition or a cell that the pool lacks.
     pub fn apply(&self, mut plan: Plan, cells: u32) -> Option<Plan> {
-        let (changes, rest) = postcard::take_from_bytes::<Changes>(&self.changes).ok()?;
+        let (changes, mut rest) = postcard::take_from_bytes::<Changes>(&self.changes).ok()?;
         if !rest.is_empty() {
-            (plan.listers, plan.is_pool_on_one_machine) =
-                postcard::from_bytes::<(Rc<Listers>, bool)>(rest).ok()?;
+            ((plan.listers, plan.is_pool_on_one_machine), rest) =
+                postcard::take_from_bytes::<(Rc<Listers>, bool)>(rest).ok()?;
+        }
+        if !rest.is_empty() {
+            let (provisions, is_level) = postcard::from_bytes::<(Runs<Provision>, bool)>(rest).ok()?;
+            let contingency = Rc::make_mut(&mut plan.contingency);
+            fill(&mut contingency.provisions, provisions)?;
+            contingency.is_level = is_level;
         }
         let in_range = |cell: CellId| (cell < cells).then_some(cell);
         for cell in changes.departed {
@@ -89,9 +92,7 @@ impl Delta {
         for worker in changes.workers {
             Rc::make_mut(&mut plan.workers).insert(in_range(worker.occupant.cell)?, worker);
         }
-        for (first, count, placement) in changes.runs {
-            plan.placements.get_mut(usize::from(first)..)?.get_mut(..usize::from(count))?.fill(placement);
-        }
+        fill(&mut plan.placements, changes.runs)?;
         if let Some(occupant) = changes.planner {
             in_range(occupant.cell)?;
         }
@@ -101,12 +102,33 @@ impl Delta {
     }
 }
 
+fn changed_runs<T: Copy + PartialEq>(old: &[T], new: &[T]) -> Runs<T> {
+    let mut runs: Runs<T> = Vec::new();
+    for (partition, (old, &new)) in (0..).zip(old.iter().zip(new)) {
+        match runs.last_mut() {
+            Some((first, count, same)) if *first + *count == partition && *same == new => *count += 1,
+            _ if *old == new => {}
+            _ => runs.push((partition, 1, new)),
+        }
+    }
+    runs
+}
+
+fn fill<T: Copy>(table: &mut [T], runs: Runs<T>) -> Option<()> {
+    for (first, count, value) in runs {
+        table.get_mut(usize::from(first)..)?.get_mut(..usize::from(count))?.fill(value);
+    }
+    Some(())
+}
+
 #[cfg(test)]
 mod tests {
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+    use crate::board::report::Report;
+    use crate::plan::contingency::Home;
     use crate::worker::tests::worker;
     use crate::{NodeId, State};
 
@@ -136,6 +158,12 @@ mod tests {
                 Rc::make_mut(&mut next.workers).insert(cell, Rc::new(worker(cell, State::Joining)));
                 next.relays.insert(first as u16, vec![NodeId(cell.into())]);
                 next.planner = Some(Occupant { cell, generation: 3 });
+            }
+            if random.random_bool(0.5) {
+                let home = target.map(|cell| Home::of(&Report::new(worker(cell, State::Dead).identity)));
+                let contingency = Rc::make_mut(&mut next.contingency);
+                contingency.provisions[first..first + 100].fill(Provision { heir: Some(cell), home });
+                contingency.is_level = home.is_none();
             }
             assert_eq!(Delta::between(&plan, &next).apply(plan, 20).as_ref(), Some(&next));
             assert_eq!(Delta::snapshot(&next).apply(Plan::empty(16384), 20).as_ref(), Some(&next));

@@ -1,5 +1,6 @@
 //! The plan: the workers, where each partition is and where it is going, and the relays of hot slots.
 
+pub mod contingency;
 pub mod delta;
 pub mod entry;
 pub mod log;
@@ -13,6 +14,7 @@ use tenure_pool::PartitionId;
 
 use crate::listers::Listers;
 use crate::worker::{CellId, NodeId, Occupant, Worker};
+use contingency::Contingency;
 
 /// A term and a ballot.
 pub type Election = (u32, u32);
@@ -58,6 +60,7 @@ pub struct Plan {
     pub listers: Rc<Listers>,
     /// When all memory nodes last answered.
     pub is_pool_on_one_machine: bool,
+    pub contingency: Rc<Contingency>,
 }
 
 impl Placement {
@@ -78,6 +81,7 @@ impl Plan {
             counts_pool_work: false,
             listers: Rc::default(),
             is_pool_on_one_machine: false,
+            contingency: Rc::new(Contingency::empty(partitions)),
         }
     }
 

@@ -6,6 +6,7 @@ use tenure_host::Instant;
 
 use super::fleet::Fleet;
 use crate::plan::Placement;
+use crate::plan::contingency::Home;
 use crate::worker::CellId;
 
 /// Its owner is what its seats last said, its goal is where the balancer wants it, and its target is what the plan
@@ -15,6 +16,8 @@ pub struct Line {
     pub goal: Option<CellId>,
     /// The receiver of its last move, if that was withdrawn. The giver may yet accept its offer.
     pub former_target: Option<CellId>,
+    pub heir: Option<CellId>,
+    pub home: Option<Home>,
     pub load: f32,
     /// When its seats were last read in this term.
     pub read_at: Option<Instant>,
@@ -46,6 +49,10 @@ impl Line {
     pub fn ends(&self) -> (Option<CellId>, Option<CellId>) {
         (self.placement.owner, self.goal)
     }
+}
+
+pub fn owns_any(lines: &[Line], cell: CellId) -> bool {
+    lines.iter().any(|line| line.placement.owner == Some(cell))
 }
 
 pub fn is_within(span: Duration, since: Option<Instant>, now: Instant) -> bool {

@@ -1,9 +1,9 @@
-//! M1: whether there is a reason to move anything. Pure.
+//! M1: whether there is a reason to level the fleet. Pure.
 //!
 //! A move can give a client errors, and an uneven load harms nobody while all have capacity to spare. So the fleet is
-//! levelled once after a change of members. At other times only a worker that is short of capacity gives anything away.
+//! levelled once after workers join or leave. A failure has been planned for, and a return only undoes it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use super::fleet::Fleet;
@@ -18,6 +18,8 @@ pub enum Reason {
     Join,
     Leave,
     Takeover,
+    Alert,
+    Return,
     Shortage(CellId),
 }
 
@@ -26,87 +28,123 @@ impl fmt::Display for Reason {
         formatter.write_str(match self {
             Reason::Election => "a new planner found the fleet uneven",
             Reason::Join => "workers have joined, or can take their share again",
-            Reason::Leave => "workers are leaving, have failed, are slow or cannot be reached",
+            Reason::Leave => "workers are leaving, are slow or cannot be reached",
             Reason::Takeover => "a takeover left the fleet uneven",
+            Reason::Alert => "a worker has failed, and a redirect tells clients so",
+            Reason::Return => "workers that failed have come back, or have been replaced",
             Reason::Shortage(_) => "a worker is short of capacity",
         })
     }
+}
+
+/// Why a member may not have its share. Of two, the later counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Debt {
+    /// Partitions were taken from it.
+    Lost,
+    /// It took no part in a levelling, or could not be given what was meant for it.
+    LeftOut,
+    Joined,
 }
 
 pub struct Need {
     /// Of the levelling that is under way, or was last.
     reason: Reason,
     passes_left: u32,
+    /// Some of its moves are still to be made.
+    is_under_way: bool,
     /// It only makes up for another.
     is_repeat: bool,
-    members: Option<BTreeSet<CellId>>,
-    /// Members that may not have their share, and have yet to take part in a levelling.
-    owed: BTreeSet<CellId>,
-}
-
-impl Default for Need {
-    /// The last planner's goals are lost.
-    fn default() -> Need {
-        Need {
-            reason: Reason::Election,
-            passes_left: MOST_PASSES,
-            is_repeat: false,
-            members: None,
-            owed: BTreeSet::new(),
-        }
-    }
+    members: BTreeSet<CellId>,
+    debts: BTreeMap<CellId, Debt>,
 }
 
 impl Need {
-    fn level(&mut self, reason: Reason) {
-        (self.reason, self.passes_left, self.is_repeat) = (reason, MOST_PASSES, false);
+    /// The last planner's goals are lost, so unless it left these members `level`, they are all new.
+    pub fn new(level: Option<&Fleet>) -> Need {
+        Need {
+            reason: Reason::Election,
+            passes_left: if level.is_some() { 0 } else { MOST_PASSES },
+            is_under_way: level.is_none(),
+            is_repeat: false,
+            members: level.into_iter().flat_map(Fleet::members).collect(),
+            debts: BTreeMap::new(),
+        }
     }
 
-    /// True if the members have changed.
-    pub fn note_fleet(&mut self, fleet: &Fleet) -> bool {
-        let members = BTreeSet::from_iter(fleet.members());
-        let before = self.members.replace(members.clone());
-        self.owed.extend(members.difference(before.as_ref().unwrap_or(&BTreeSet::new())));
-        self.owed.retain(|cell| members.contains(cell));
-        match before {
-            None => {}
-            Some(before) if before == members => return false,
-            Some(before) => self.level(if before.is_subset(&members) { Reason::Join } else { Reason::Leave }),
+    fn level(&mut self, reason: Reason, is_repeat: bool) {
+        (self.reason, self.passes_left, self.is_under_way, self.is_repeat) =
+            (reason, MOST_PASSES, true, is_repeat);
+    }
+
+    /// True if the members have changed. One that has failed may seem unreachable first, but `owns` nothing by then.
+    pub fn note_fleet(&mut self, fleet: &Fleet, owns: impl Fn(CellId) -> bool) -> bool {
+        let before = std::mem::replace(&mut self.members, fleet.members().collect());
+        self.debts.extend(self.members.difference(&before).map(|&cell| (cell, Debt::Joined)));
+        self.debts.retain(|cell, _| self.members.contains(cell));
+        if before.iter().any(|&cell| fleet.is_leaving(cell) && owns(cell)) {
+            self.level(Reason::Leave, false);
+        } else if before != self.members {
+            self.note_upset();
         }
-        true
+        before != self.members
     }
 
     pub fn note_takeover(&mut self, from: CellId) {
-        self.owe(from);
-        self.level(Reason::Takeover);
+        self.owe(from, Debt::Lost);
+        self.note_upset();
     }
 
-    /// The worker has lost a partition, or could not be given one that was meant for it.
-    pub fn owe(&mut self, cell: CellId) {
-        self.owed.insert(cell);
+    /// Goals have been lost, so a levelling that had yet to meet them begins again.
+    fn note_upset(&mut self) {
+        if self.is_under_way {
+            self.level(self.reason, false);
+        }
+    }
+
+    pub fn owe(&mut self, cell: CellId, debt: Debt) {
+        if self.members.contains(&cell) {
+            self.debts.entry(cell).and_modify(|owed| *owed = debt.max(*owed)).or_insert(debt);
+        }
     }
 
     /// It takes no part in this levelling, and is owed another. But while workers are late in turn, each would bring the next.
     pub fn leave_out(&mut self, cell: CellId) {
         if !self.is_repeat {
-            self.owe(cell);
+            self.owe(cell, Debt::LeftOut);
         }
+    }
+
+    pub fn debts(&self) -> impl Iterator<Item = (CellId, Debt)> {
+        self.debts.iter().map(|(&cell, &debt)| (cell, debt))
+    }
+
+    /// It has its share, or will have, with no levelling.
+    pub fn settle(&mut self, cell: CellId) {
+        self.debts.remove(&cell);
     }
 
     /// Before a pass of the balancer, which gives only to those that `can_take`. Returns why it may level the fleet.
     pub fn begin_pass(&mut self, can_take: impl Fn(CellId) -> bool) -> Option<Reason> {
-        let owed = self.owed.len();
-        self.owed.retain(|&cell| !can_take(cell));
-        if self.owed.len() < owed {
-            let is_repeat = self.passes_left < MOST_PASSES;
-            self.level(if self.passes_left > 0 { self.reason } else { Reason::Join });
-            self.is_repeat = is_repeat;
+        if let Some(debt) = self.debts.extract_if(.., |&cell, _| can_take(cell)).map(|(_, debt)| debt).max() {
+            let is_repeat = debt < Debt::Joined && self.passes_left < MOST_PASSES;
+            self.level(if self.passes_left > 0 { self.reason } else { Reason::Join }, is_repeat);
         }
         self.passes_left = self.passes_left.checked_sub(1)?;
         Some(self.reason)
     }
 
+    /// A pass has changed no goal.
     pub fn note_level(&mut self) {
         self.passes_left = 0;
+    }
+
+    /// Every goal is met.
+    pub fn note_settled(&mut self) {
+        self.is_under_way &= self.passes_left > 0;
+    }
+
+    pub fn is_level(&self) -> bool {
+        !self.is_under_way && self.debts.values().all(|&debt| debt == Debt::Lost)
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tenure_host::Instant;
 
-use crate::board::report::Report;
+use crate::board::report::{NEAR_PERCENT, Report};
 use crate::worker::CellId;
 
 /// Its busyness trails a change in what it holds by about this long.
@@ -59,7 +59,10 @@ impl Prices {
                     let ratio = cost(report) / costs[(costs.len() - 1) / 2];
                     // Long queues make large batches, which are cheap. That is no reason to add to them.
                     let least = if report.effort.busy_percent < usual_percent { CHEAPEST } else { 1.0 };
-                    let sample = if is_telling { ratio.clamp(least, MOST) } else { 1.0 };
+                    // Time without a core wanders for seconds, and harms no worker that has time to spare.
+                    let most =
+                        if report.effort.busy_percent < NEAR_PERCENT { old.price.max(1.0) } else { MOST };
+                    let sample = if is_telling { ratio.clamp(least, most) } else { 1.0 };
                     let weight = (now - old.sampled_at).div_duration_f64(MEMORY).min(1.0);
                     Record { price: old.price + weight * (sample - old.price), sampled_at: now, ..old }
                 }

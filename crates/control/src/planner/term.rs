@@ -26,6 +26,7 @@ use super::strain::Strain;
 use super::survey::{Finding, Survey};
 use super::vitals::Vitals;
 use crate::board::{self, JOINING_WINDOW};
+use crate::plan::contingency::Contingency;
 use crate::plan::log::PlanLog;
 use crate::plan::{Election, Plan, Version, Workers};
 use crate::rotation::Rotation;
@@ -167,6 +168,10 @@ impl Term {
 
     fn plan(&mut self) {
         let view = self.log.view();
+        if self.balanced_at.is_none() {
+            // The first findings may be takeovers, and only the reports say what was taken, and from what home.
+            self.assignments.note_loads(self.membership.borrow().last_reports(), now());
+        }
         let mut urgent = self.note_findings(&view.plan.workers);
         let due = self.balanced_at.is_none_or(|then| then.elapsed() >= BALANCE_PERIOD);
         let mut workers = view.plan.workers.clone();
@@ -225,7 +230,15 @@ impl Term {
             counts_pool_work: self.counts_pool_work,
             is_pool_on_one_machine: self.is_pool_on_one_machine.get(),
             listers: view.plan.listers.clone(),
+            contingency: view.plan.contingency.clone(),
         };
+        let contingency = match self.membership.borrow().reports().all(|(_, report)| report.zone.is_some()) {
+            true => self.assignments.contingency(&plan, &self.fleet, now()),
+            false => Contingency::empty(plan.placements.len()),
+        };
+        if contingency != *plan.contingency {
+            plan.contingency = Rc::new(contingency);
+        }
         plan.listers = self.seniority.revise(&plan, now());
         if plan != view.plan {
             let version = Version { sequence: plan.version.sequence + 1, ..plan.version };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tenure_host::Instant;
 
-use crate::board::report::{Limit, Report};
+use crate::board::report::{Limit, NEAR_PERCENT, Report};
 use crate::worker::CellId;
 
 /// Each worker's fair share of partitions weighs this many requests a second, so that an idle fleet is
@@ -15,6 +15,8 @@ pub const IDLE_LOAD: f64 = 300.0;
 const LEAST_LOAD: f64 = IDLE_LOAD / 3.0;
 /// A worker's running means still show a spell of saturation for as long again as it lasted, up to this.
 const LONGEST_RECOVERY: Duration = Duration::from_secs(3);
+/// Stalls strike workers in turn, so one counts as held up for this long after it was.
+const HOLD_UP: Duration = Duration::from_secs(3);
 const SHIFT_AFTERMATH: Duration = Duration::from_secs(1);
 
 pub fn is_busy<'a>(reports: impl Iterator<Item = &'a Report> + Clone) -> bool {
@@ -32,6 +34,9 @@ pub struct Traffic {
     is_busy: bool,
     limited: BTreeSet<CellId>,
     pressed: BTreeSet<CellId>,
+    held_up_at: BTreeMap<CellId, Instant>,
+    /// While most workers are held up, those that have time to spare.
+    delayed: BTreeSet<CellId>,
     saturations: BTreeMap<CellId, Saturation>,
     /// Each worker's count of shifts, and when that last changed.
     shifts: BTreeMap<CellId, (u8, Option<Instant>)>,
@@ -46,8 +51,16 @@ impl Traffic {
         self.is_busy = is_busy(reports.clone().map(|(_, report)| report));
         let limited = reports.clone().filter(|(_, report)| report.effort.limit != Limit::None);
         self.limited = limited.map(|(cell, _)| cell).collect();
-        self.pressed =
-            reports.clone().filter(|(_, it)| it.effort.is_pressed()).map(|(cell, _)| cell).collect();
+        self.held_up_at.retain(|_, &mut then| now < then + HOLD_UP);
+        self.held_up_at
+            .extend(reports.clone().filter(|(_, it)| it.effort.is_held_up()).map(|(cell, _)| (cell, now)));
+        let strikes_all = 2 * self.held_up_at.len() > reports.clone().count();
+        let has_time = |it: &Report| it.effort.limit != Limit::Near && it.effort.busy_percent < NEAR_PERCENT;
+        self.delayed =
+            reports.clone().filter(|(_, it)| strikes_all && has_time(it)).map(|(cell, _)| cell).collect();
+        let pressed =
+            reports.clone().filter(|(cell, it)| it.effort.is_pressed() && !self.delayed.contains(cell));
+        self.pressed = pressed.map(|(cell, _)| cell).collect();
         let shift = |(cell, report): (CellId, &Report)| {
             let at = self
                 .shifts
@@ -80,6 +93,11 @@ impl Traffic {
     /// Whether a shift has just left it pressed.
     pub fn is_struck(&self, cell: CellId, now: Instant) -> bool {
         self.pressed.contains(&cell) && self.shifted_at(cell, now).is_some()
+    }
+
+    /// M25: its queue comes of a slow pool, or of stalls, and another worker's would be as long.
+    pub fn is_only_delayed(&self, cell: CellId) -> bool {
+        self.delayed.contains(&cell)
     }
 
     /// Those of the short that have little left.

@@ -291,6 +291,26 @@ fn the_first_heirs_have_a_turn_each_share_the_watched_range_and_are_in_other_pro
 }
 
 #[test]
+fn a_planned_heir_goes_first_from_anywhere_and_the_ring_follows_it() {
+    // Worker 1 comes first in the ring after worker 0, and last after worker 2.
+    let wait = |owner, planned, state| {
+        let (mut rig, mut plan) = (Rig::new(&ALL, 24), fleet(24, PARTITIONS));
+        Rc::make_mut(&mut plan.contingency).provisions.iter_mut().for_each(|it| it.heir = planned);
+        Rc::make_mut(&mut plan.workers).insert(7, Rc::new(worker(7, state)));
+        rig.watch.handle_plan(heir(1), Rc::new(View::new(plan)), seating(&ALL, PARTITIONS), rig.now);
+        rig.run(3 * BEAT);
+        rig.silence(owner, &ALL);
+        rig.wait()
+    };
+    let first = wait(0, None, State::Active).unwrap();
+    assert_eq!([wait(2, Some(1), State::Active), wait(2, None, State::Active)], [Some(first), None]);
+    assert_eq!(
+        [wait(0, Some(7), State::Active), wait(0, Some(7), State::Dead)],
+        [first + 2 * BEAT, first].map(Some)
+    );
+}
+
+#[test]
 fn a_member_where_a_rival_has_the_cell_is_in_reach_and_convicts_nobody() {
     let mut rig = Rig::new(&ALL, 4);
     rig.silence(0, &ALL);

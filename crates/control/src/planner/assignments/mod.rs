@@ -1,31 +1,36 @@
 //! What the planner knows and wants for each partition. Pure.
 
+mod failures;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use tenure_host::{Instant, hooks};
 use tenure_pool::PartitionId;
 
-use super::balance::{Balancer, Spot};
+use super::balance::{Balancer, Bin, Spot};
 use super::fleet::Fleet;
-use super::line::{Line, is_within};
+use super::line::{Line, is_within, owns_any};
 use super::moves::Backlog;
-use super::need::{Need, Reason};
+use super::need::{Debt, Need, Reason};
+use super::noise::{MOST_NOISE, Noise};
 use super::pace::Pace;
 use super::prices::Prices;
 use super::strain::common_scale;
 use super::traffic::{IDLE_LOAD, Traffic};
 use crate::bars::Bars;
 use crate::board::report::{Dispute, Report};
+use crate::plan::contingency::Home;
 use crate::plan::{Placement, Plan};
 use crate::worker::CellId;
 
 /// A new owner's measure of a partition's load is not believed for this long.
 const UNMEASURED: Duration = Duration::from_millis(800);
-/// After a takeover others are likely, and goals that were set before they had ended would move partitions twice.
+/// After a takeover or an election others are likely, and goals that were set before they had ended would move partitions
+/// twice. So the balancer waits until none has come for this long, or for five times as long in all.
 const TAKEOVERS: Duration = Duration::from_millis(500);
 /// How often the seats of an orphan, or of a partition that a bystander disputes, are read.
 const SECOND_LOOK: Duration = Duration::from_millis(200);
@@ -43,6 +48,14 @@ const CONFIRMED: Duration = Duration::from_millis(300);
 /// M10: a shift is no such change, and what one worker has gained another has usually lost. That one reports within this long.
 const AFTER_A_SHIFT: Duration = Duration::from_millis(40);
 
+/// What a worker has said of itself.
+#[derive(Clone, Copy, Default)]
+struct Profile {
+    home: Option<Home>,
+    bars: Bars,
+    far: Bars,
+}
+
 pub struct Assignments {
     lines: Vec<Line>,
     /// No partition had a move or needed one, when moves were last ordered.
@@ -52,35 +65,49 @@ pub struct Assignments {
     untold: Option<Reason>,
     traffic: Traffic,
     prices: Prices,
-    bars: BTreeMap<CellId, Bars>,
-    far: BTreeMap<CellId, Bars>,
-    /// The last worker to lose a partition that way, and when.
-    taken_over: Option<(CellId, Instant)>,
+    noise: Noise,
+    profiles: BTreeMap<CellId, Profile>,
+    /// What relays bear, whatever they own.
+    base_loads: BTreeMap<CellId, f64>,
+    /// From the first to the last of the latest ones that came close together.
+    takeovers: Range<Instant>,
+    /// Workers that have lost partitions in those, and still have some.
+    deposed: BTreeSet<CellId>,
+    /// Partitions have left their homes or gone back, since it was last seen that their hosts can bear the rest.
+    has_guests_to_review: bool,
+    heirs_reviewed_at: Option<Instant>,
     /// The workers that the balancer wants to relieve, and when it will have its way.
     relief_at: BTreeMap<CellId, Instant>,
 }
 
 impl Assignments {
     pub fn new(plan: &Plan, now: Instant) -> Assignments {
-        let lines = plan.placements.iter().map(|&placement| Line {
-            placement,
-            goal: placement.target,
-            former_target: None,
-            load: 0.0,
-            read_at: None,
-            arrived_at: None,
-            ordered_at: placement.target.map(|_| now),
-        });
+        let lines =
+            plan.placements.iter().zip(&plan.contingency.provisions).map(|(&placement, provision)| Line {
+                placement,
+                heir: provision.heir,
+                home: provision.home,
+                goal: placement.target,
+                former_target: None,
+                load: 0.0,
+                read_at: None,
+                arrived_at: None,
+                ordered_at: placement.target.map(|_| now),
+            });
         Assignments {
             lines: lines.collect(),
             is_settled: false,
-            need: Need::default(),
+            need: Need::new(plan.contingency.is_level.then(|| Fleet::new(&plan.workers, |_| false)).as_ref()),
             untold: None,
             traffic: Traffic::default(),
-            bars: BTreeMap::new(),
-            far: BTreeMap::new(),
             prices: Prices::default(),
-            taken_over: None,
+            noise: Noise::default(),
+            profiles: BTreeMap::new(),
+            base_loads: BTreeMap::new(),
+            takeovers: now..now,
+            deposed: BTreeSet::new(),
+            has_guests_to_review: true,
+            heirs_reviewed_at: None,
             relief_at: BTreeMap::new(),
         }
     }
@@ -145,7 +172,10 @@ impl Assignments {
         let is_surprise = owner.is_none() || ![line.placement.target, line.former_target].contains(&owner);
         line.goal.take_if(|_| is_surprise);
         if is_surprise && let (Some(from), Some(_)) = (line.placement.owner, owner) {
-            self.taken_over = Some((from, now));
+            let began = if now < self.takeovers.end + TAKEOVERS { self.takeovers.start } else { now };
+            (self.takeovers, self.has_guests_to_review) = (began..now, true);
+            line.home = line.home.or(self.profiles.get(&from).and_then(|profile| profile.home));
+            self.deposed.insert(from);
             self.need.note_takeover(from);
         }
         line.placement = Placement { owner, target: None };
@@ -159,8 +189,8 @@ impl Assignments {
         now: Instant,
     ) {
         self.traffic.note_reports(reports.clone(), now);
-        self.bars = reports.clone().map(|(cell, report)| (cell, report.bars)).collect();
-        self.far = reports.clone().map(|(cell, report)| (cell, report.far)).collect();
+        let profile = |it: &Report| Profile { home: Some(Home::of(it)), bars: it.bars, far: it.far };
+        self.profiles = reports.clone().map(|(cell, report)| (cell, profile(report))).collect();
         let scale = common_scale(reports.clone().map(|(_, report)| report));
         self.prices.note_reports(reports.clone(), |report| report.sum_of_rates() * scale(report), now);
         let mut other_rates = Vec::new();
@@ -193,8 +223,9 @@ impl Assignments {
 
     /// After a change of members, goals that count as met would have partitions pass through on their way elsewhere.
     pub fn note_fleet(&mut self, fleet: &Fleet) {
-        if self.need.note_fleet(fleet) {
+        if self.need.note_fleet(fleet, |cell| owns_any(&self.lines, cell)) {
             self.lines.iter_mut().for_each(|line| line.goal = line.placement.target);
+            self.has_guests_to_review = true;
         }
         self.is_settled = false;
     }
@@ -215,20 +246,31 @@ impl Assignments {
         self.traffic.is_struck(cell, now)
     }
 
+    /// Until they have ended, the planner sees only a part of what has happened.
+    fn expects_takeovers(&self, now: Instant) -> bool {
+        now < (self.takeovers.end + TAKEOVERS).min(self.takeovers.start + 5 * TAKEOVERS)
+    }
+
     /// Revises the goals.
     pub fn balance(&mut self, fleet: &Fleet, base_loads: &BTreeMap<CellId, f64>, now: Instant) {
         let receivers = fleet.receivers();
+        self.noise.note(self.lines.iter().map(|line| line.placement.owner), &self.weights(fleet), now);
         let must_move = |line: &Line| line.placement.owner.is_none_or(|owner| fleet.is_leaving(owner));
-        let expects_more = |(from, at): (_, Instant)| {
-            now < at + TAKEOVERS && self.lines.iter().any(|line| line.placement.owner == Some(from))
-        };
-        if receivers.is_empty()
-            || self.taken_over.is_some_and(expects_more) && !self.lines.iter().any(must_move)
-        {
+        if receivers.is_empty() {
             return;
         }
-        let unmet =
-            self.lines.iter().filter_map(|line| line.goal.filter(|_| line.goal != line.placement.owner));
+        self.base_loads.clone_from(base_loads);
+        self.alert_clients(fleet);
+        if self.expects_takeovers(now) && !self.lines.iter().any(must_move) {
+            return;
+        }
+        self.deposed.clear();
+        let saturated = BTreeSet::from_iter(self.traffic.saturated());
+        let can_take = |cell| fleet.bin(cell).is_some() && !saturated.contains(&cell);
+        self.bring_home(fleet, can_take);
+
+        let unmet = self.lines.iter().filter(|line| line.goal != line.placement.owner && line.home.is_none());
+        let unmet = unmet.filter_map(|line| line.goal);
         unmet.filter(|&goal| fleet.bin(goal).is_none()).for_each(|goal| self.need.leave_out(goal));
         // A levelling may give a worker nothing, by loads that have since gone. An excluded worker's partitions have no goal.
         let goals =
@@ -236,22 +278,26 @@ impl Assignments {
         if goals.len() < self.lines.len() {
             let relays = |cell| base_loads.get(cell).is_some_and(|&load| load > IDLE_LOAD);
             let is_unused = |&cell: &_| !goals.contains(cell) && !relays(cell);
-            receivers.iter().filter(is_unused).for_each(|&cell| self.need.owe(cell));
+            receivers.iter().filter(is_unused).for_each(|&cell| self.need.owe(cell, Debt::Lost));
         }
-        let saturated = BTreeSet::from_iter(self.traffic.saturated().filter_map(|cell| fleet.bin(cell)));
-        let levelling =
-            self.need.begin_pass(|cell| fleet.bin(cell).is_some_and(|bin| !saturated.contains(&bin)));
-
-        // One that is left out neither takes its share nor gives up its surplus.
-        let left_out = fleet.members().filter(|&cell| levelling.is_some() && fleet.bin(cell).is_none());
-        left_out.for_each(|cell| self.need.leave_out(cell));
+        let levelling = self.need.begin_pass(can_take);
+        if levelling.is_some() {
+            // One that is left out neither takes its share nor gives up its surplus.
+            fleet
+                .members()
+                .filter(|&cell| fleet.bin(cell).is_none())
+                .for_each(|cell| self.need.leave_out(cell));
+            self.lines.iter_mut().for_each(|line| line.home = None);
+            self.relief_at.clear();
+        } else if self.has_guests_to_review {
+            self.spread_guests(fleet);
+        }
 
         let before = Vec::from_iter(self.lines.iter().map(|line| spot(line, fleet)));
         let (after, relieved) = match levelling {
-            Some(_) => (self.balancer(fleet, base_loads).finish().0, None),
-            None => self.relieve(fleet, base_loads, &before, now),
+            Some(_) => (self.balancer(fleet).finish().0, None),
+            None => self.relieve(fleet, &before, now),
         };
-        self.relief_at.retain(|_, _| levelling.is_none());
         let is_housing = before.iter().any(|spot| matches!(spot, Spot::Orphaned | Spot::Draining));
         let reason = levelling.or(is_housing.then_some(Reason::Leave)).or(relieved.map(Reason::Shortage));
         match after == before {
@@ -259,21 +305,26 @@ impl Assignments {
             false => self.untold = reason.or(self.untold),
         }
         for (line, spot) in self.lines.iter_mut().zip(if reason.is_some() { after } else { before }) {
-            line.goal = spot.bin().map(|bin| receivers[bin]);
+            let goal = spot.bin().map(|bin| receivers[bin]);
+            // Else a partition that its home has no room for would be sent there again.
+            let was_bound_for = line.goal.filter(|_| goal.is_some() && goal != line.goal);
+            line.home
+                .take_if(|&mut home| was_bound_for.and_then(|it| self.profiles.get(&it)?.home) == Some(home));
+            line.goal = goal;
         }
     }
 
     /// A pass in which only workers whose own shortage has lasted give anything away. Also returns one that does. Spells of
     /// slowness that strike all in turn always leave some worker short, and must move nothing.
-    fn relieve(
-        &mut self,
-        fleet: &Fleet,
-        base_loads: &BTreeMap<CellId, f64>,
-        before: &[Spot],
-        now: Instant,
-    ) -> (Vec<Spot>, Option<CellId>) {
+    fn relieve(&mut self, fleet: &Fleet, before: &[Spot], now: Instant) -> (Vec<Spot>, Option<CellId>) {
         let short = BTreeSet::from_iter(self.traffic.short().filter_map(|cell| fleet.bin(cell)));
-        let (wanted, is_urgent) = self.balancer(fleet, base_loads).only_relieving(short.clone()).finish();
+        let margin = |bin: Bin| match fleet.receivers()[bin] {
+            cell if self.traffic.is_only_delayed(cell) => (bin, MOST_NOISE),
+            cell if self.traffic.shifted_at(cell, now).is_some() => (bin, 0.0),
+            _ => (bin, self.noise.share()),
+        };
+        let (wanted, is_urgent) =
+            self.balancer(fleet).only_relieving(short.iter().copied().map(margin)).finish();
         let changed = before.iter().zip(&wanted).filter(|(before, wanted)| before != wanted);
         let givers = changed.filter_map(|(before, _)| before.bin()).filter(|bin| short.contains(bin));
         let relief_at = |cell| {
@@ -286,30 +337,48 @@ impl Assignments {
         if due.clone().count() == self.relief_at.len() {
             return (wanted, due.next());
         }
-        let givers = due.clone().filter_map(|cell| fleet.bin(cell)).collect();
-        (self.balancer(fleet, base_loads).only_relieving(givers).finish().0, due.next())
+        let givers = due.clone().filter_map(|cell| fleet.bin(cell)).map(margin);
+        (self.balancer(fleet).only_relieving(givers).finish().0, due.next())
     }
 
-    fn balancer(&self, fleet: &Fleet, base_loads: &BTreeMap<CellId, f64>) -> Balancer {
-        let receivers = fleet.receivers();
-        let idle = IDLE_LOAD * receivers.len() as f64 / self.lines.len() as f64;
-        let mean = self.lines.iter().map(|line| f64::from(line.load)).sum::<f64>() / receivers.len() as f64;
+    fn profile(&self, cell: CellId) -> Profile {
+        self.profiles.get(&cell).copied().unwrap_or_default()
+    }
+
+    fn weights(&self, fleet: &Fleet) -> Vec<f64> {
+        let idle = IDLE_LOAD * fleet.receivers().len().max(1) as f64 / self.lines.len() as f64;
         // An uneven cost harms nobody while all have room, and a levelling should not depend on it then.
         let is_tight = self.traffic.short().next().is_some();
         let is_pressed = self.traffic.pressed().next().is_some();
         let price = |line: &Line| {
             line.placement.owner.filter(|_| is_tight).map_or(1.0, |it| self.prices.of(it, is_pressed))
         };
-        Balancer::new(
-            self.lines.iter().map(|line| spot(line, fleet)).collect(),
-            self.lines.iter().map(|line| f64::from(line.load) * price(line) + idle).collect(),
-            receivers.iter().map(|cell| base_loads.get(cell).copied().unwrap_or(0.0)).collect(),
-        )
-        .with_noise(DEVIATIONS * (2.0 * mean).sqrt())
-        .with_bars(receivers.iter().map(|cell| self.bars.get(cell).copied().unwrap_or_default()).collect())
-        .with_far(receivers.iter().map(|cell| self.far.get(cell).copied().unwrap_or_default()).collect())
-        .with_pressed(self.traffic.pressed().filter_map(|cell| fleet.bin(cell)).collect())
-        .with_saturated(self.traffic.saturated().filter_map(|cell| fleet.bin(cell)).collect())
+        self.lines.iter().map(|line| f64::from(line.load) * price(line) + idle).collect()
+    }
+
+    fn balancer(&self, fleet: &Fleet) -> Balancer {
+        self.balancer_of(fleet, |_| true)
+    }
+
+    /// The partitions that may not move count as their workers' base loads.
+    fn balancer_of(&self, fleet: &Fleet, may_move: impl Fn(&Line) -> bool) -> Balancer {
+        let (receivers, weights) = (fleet.receivers(), self.weights(fleet));
+        let mean = self.lines.iter().map(|line| f64::from(line.load)).sum::<f64>() / receivers.len() as f64;
+        let mut base_loads =
+            Vec::from_iter(receivers.iter().map(|cell| self.base_loads.get(cell).copied().unwrap_or(0.0)));
+        let spots = self.lines.iter().zip(&weights).map(|(line, weight)| {
+            if may_move(line) {
+                return spot(line, fleet);
+            }
+            spot(line, fleet).bin().into_iter().for_each(|bin| base_loads[bin] += weight);
+            Spot::Elsewhere
+        });
+        Balancer::new(spots.collect(), weights, base_loads)
+            .with_noise(DEVIATIONS * (2.0 * mean).sqrt())
+            .with_bars(receivers.iter().map(|&cell| self.profile(cell).bars).collect())
+            .with_far(receivers.iter().map(|&cell| self.profile(cell).far).collect())
+            .with_pressed(self.traffic.pressed().filter_map(|cell| fleet.bin(cell)).collect())
+            .with_saturated(self.traffic.saturated().filter_map(|cell| fleet.bin(cell)).collect())
     }
 
     /// Withdraws the moves that can no longer happen. M2: a slow one is left to its receiver, which says if it has given up.
@@ -326,9 +395,10 @@ impl Assignments {
             let Placement { owner, target: Some(to) } = line.placement else { continue };
             match owner {
                 _ if !fleet.is_member(to) => {}
-                Some(_) if line.is_orphan(fleet) || room(to) == 0 => self.need.owe(to),
+                Some(_) if line.is_orphan(fleet) => {}
+                Some(_) if room(to) == 0 => self.need.owe(to, Debt::LeftOut),
                 None if is_reachable(partition) && !line.ordered_within(STUCK, now) => {
-                    self.need.owe(to);
+                    self.need.owe(to, Debt::LeftOut);
                     too_slow.insert(to);
                 }
                 _ => continue,
@@ -356,6 +426,9 @@ impl Assignments {
         let backlog = Backlog::new(&self.lines, fleet, may_move);
         let waiting = backlog.waiting();
         self.is_settled = backlog.is_settled();
+        if self.is_settled {
+            self.need.note_settled();
+        }
         pace.set_hurried(!self.traffic.is_busy() || self.traffic.saturated().next().is_some());
         pace.refill(waiting, now);
         let room = |cell| fleet.bin(cell).map_or(0, |_| room(cell).into());

@@ -25,7 +25,7 @@ const OVERLOADED: f64 = 1.14;
 const RELIEVED: f64 = 1.05;
 /// The same two for a bin that is pressed, and so sets the limit for the whole fleet.
 const PRESSED: (f64, f64) = (1.06, 1.02);
-const STARVED: f64 = 0.75;
+pub const STARVED: f64 = 0.75;
 const FED: f64 = 0.92;
 /// Worth closing connections for, even if no bin is pressed.
 const UNUSED: f64 = 0.5;
@@ -143,8 +143,10 @@ impl Balancer {
         Balancer { bars, ..self }
     }
 
-    pub fn only_relieving(self, givers: BTreeSet<Bin>) -> Balancer {
-        Balancer { givers: Some(givers), tidying_steps_left: 0, ..self }
+    /// Of the `givers`, those that have more than their share by their margin, which is in shares too.
+    pub fn only_relieving(self, givers: impl IntoIterator<Item = (Bin, f64)>) -> Balancer {
+        let givers = givers.into_iter().filter(|&(bin, margin)| -self.room(bin) > margin * self.share);
+        Balancer { givers: Some(givers.map(|(bin, _)| bin).collect()), tidying_steps_left: 0, ..self }
     }
 
     /// Also returns whether this pass has relieved a bin that is saturated, or likely to be.
@@ -152,6 +154,19 @@ impl Balancer {
         while self.step() {}
         let is_urgent = self.is_urgent;
         (self.into_spots(), is_urgent)
+    }
+
+    /// The busiest partition that `may_move` and is too small to matter, from the heaviest bin to the lightest that welcomes one.
+    pub fn token_gift(&self, may_move: impl Fn(usize) -> bool) -> Option<(usize, Bin)> {
+        let mut bins = Vec::from_iter(0..self.moods.len());
+        bins.sort_by(|&one, &other| self.spread.load(one).total_cmp(&self.spread.load(other)));
+        let fits = |&(at, weight): &(usize, f64)| weight <= SMALLEST_CHUNK * self.share && may_move(at);
+        let place = bins.iter().rposition(|&bin| self.spread.partitions(bin).any(|it| fits(&it)))?;
+        bins[..place].iter().filter(|&&bin| self.can_take(bin)).find_map(|&taker| {
+            let gifts =
+                self.spread.partitions(bins[place]).filter(|it| fits(it) && !self.is_barred(taker, it.0));
+            Some((gifts.max_by(|one, other| one.1.total_cmp(&other.1))?.0, taker))
+        })
     }
 
     /// Places one chunk. False once the pass is over.

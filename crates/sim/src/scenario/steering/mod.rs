@@ -64,6 +64,26 @@ fn a_dead_workers_partitions_are_shared_and_its_cell_is_reused() {
 }
 
 #[test]
+fn a_takeover_is_final_and_a_replacement_gets_what_was_lost_even_with_the_planner() {
+    with_fleet(2, 3, 8, async |fleet| {
+        for (is_planner, replacement) in [(false, 8), (true, 9)] {
+            sleep(Duration::from_secs(3)).await;
+            let (before, planner) = (fleet.until_balanced().await, fleet.planner().await);
+            let lost = *before.keys().find(|&&number| (number == planner) == is_planner).unwrap();
+            fleet.crash([lost]);
+            sleep(Duration::from_secs(5)).await;
+            let bereft = fleet.until_balanced().await;
+            assert!(bereft.iter().all(|(number, it)| it.stats.moves_in == before[number].stats.moves_in));
+            fleet.add(1);
+            sleep(Duration::from_secs(3)).await;
+            for (number, status) in fleet.until_balanced().await {
+                assert_eq!(status.held, before[if number == replacement { &lost } else { &number }].held);
+            }
+        }
+    });
+}
+
+#[test]
 fn each_planner_in_turn_is_killed() {
     with_fleet(2, 3, 4, async |fleet| {
         for is_suspected in [true, false, true] {

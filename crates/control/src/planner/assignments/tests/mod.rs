@@ -1,3 +1,5 @@
+mod failures;
+
 use std::rc::Rc;
 
 use rand::{RngExt, SeedableRng};
@@ -402,4 +404,45 @@ fn workers_that_are_late_in_turn_do_not_keep_a_levelling_going() {
             rig.assignments.note_owner(partition, Some(target), rig.now);
         }
     }
+}
+
+#[test]
+fn queues_that_all_workers_have_move_only_a_gross_imbalance() {
+    for (rate, stands_alone, is_relieved) in
+        [(5600.0, true, true), (5600.0, false, false), (9000.0, false, true)]
+    {
+        let (mut rig, states) = (Rig::new(4), [Active; 4]);
+        rig.settle(&states);
+        let rate = |cell| if cell == 0 { rate } else { 4000.0 };
+        let limits: [fn(CellId) -> Limit; 2] = [
+            |cell| if cell == 0 { Limit::Pool } else { Limit::None },
+            |cell| if cell < 3 { Limit::Pool } else { Limit::None },
+        ];
+        report(&mut rig, 4, rate, limits[usize::from(!stands_alone)]);
+        assert_eq!(rig.settle(&states)[0] < 16, is_relieved);
+    }
+}
+
+#[test]
+fn loads_that_wander_for_seconds_move_nothing() {
+    let (mut rig, states, mut random) = (Rig::new(16), [Active; 16], ChaCha8Rng::seed_from_u64(7));
+    rig.settle(&states);
+    let phases = Vec::from_iter((0..16).map(|_| random.random_range(0.0..std::f32::consts::TAU)));
+    for tick in 0..300 {
+        let rate = |cell: CellId| 40_000.0 * (1.0 + 0.3 * (phases[cell as usize] + tick as f32 / 7.0).sin());
+        report(&mut rig, 16, rate, |_| Limit::Near);
+        assert_eq!(rig.plan(&states), [], "after {tick} tenths of a second");
+    }
+}
+
+#[test]
+fn time_without_a_core_is_no_cost_to_a_worker_that_has_time_to_spare() {
+    let (mut prices, effort) =
+        (Prices::default(), |busy_percent| Effort { busy_percent, ..Effort::default() });
+    let report = |busy| Report { effort: effort(busy), ..Report::new(worker(0, Active).identity) };
+    let reports = [30, 30, 30, 55, 66].map(report);
+    for tenth in 0..100 {
+        prices.note_reports((0..).zip(&reports), |_| 1.0, Instant(0) + Duration::from_millis(100 * tenth));
+    }
+    assert!(prices.of(3, true) == 1.0 && prices.of(4, true) > 2.0);
 }
