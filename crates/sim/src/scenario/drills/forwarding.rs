@@ -91,6 +91,9 @@ pub async fn give_up_and_write_again(cluster: &Rc<Cluster>) -> Result<(), String
 async fn time_out_as_a_write_is_forwarded(script: &Script) -> Result<(), String> {
     const STEP: Duration = Duration::from_millis(5);
     let (world, front) = (&script.cluster.world, &script.front);
+    // The trickle stands for a busy front, which always sees more behind a request. Split or late packets would make it
+    // a slow network, which can hide a pipeline's age and hold its close back (journal/bugs/B582-slow-network-hides-age.md).
+    world.network.is_steady.set(true);
     script.insist(front, "SET key first").await?;
     let reads = vec![" key\r\nGET"; TIME_OUT.div_duration_f32(STEP) as usize];
     let pipeline = [&["GET"], &reads[..], &[" key\r\nSET key old\r\n"]].concat();
