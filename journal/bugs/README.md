@@ -16,6 +16,8 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B458](B458-counting-scripts-use-up-interpreters.md) | Scripts that use `PUBLISH`'s result are slow, and use up the interpreters | Caused by B421's fix, which stays because that bug was worse |
 | [B508](B508-scan-repeats-after-restarts.md) | After a rolling restart, a cluster client's scan repeats every key | Ending the repeats loses keys for clients with older maps |
 | [B542](B542-tagged-scan-repeats.md) | A scan of every node for one hash tag repeats its keys | Caused by B507's fix. Ending the repeats brings that back |
+| [B582](B582-slow-network-hides-age.md) | A slow network can make a given-up write pass for a half-closed one | A cure is designed, and not built |
+| [B583](B583-pending-segments-stay.md) | An owner keeps a few segments that it never uses | Seen in one seed, and not traced |
 
 ## Partly fixed
 
@@ -244,6 +246,7 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B570](B570-leaver-keeps-its-keys.md) | A leaver kept its keys while another node reached only one memory node |
 | [B571](B571-deletes-stall-on-a-spent-reserve.md) | With a memory node dead, cycles spent the room for deletes |
 | [B580](B580-forwarded-write-lands-late.md) | Under overload, a forwarded write landed after its client had written again |
+| [B581](B581-takeovers-feed-themselves.md) | After a zone was lost, survivors took partitions from each other until it returned |
 | [No number](long-reply-is-copied-in-one-turn.md) | A write's long reply is copied in one turn |
 
 ## What the fixes still lack

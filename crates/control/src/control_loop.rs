@@ -19,7 +19,7 @@ use crate::reach::Witness;
 use crate::rounds::Rounds;
 use crate::seating::Seating;
 use crate::shared::Shared;
-use crate::succession::timing::{BEAT, HASTE};
+use crate::succession::timing::{BEAT, HASTE, LONGEST};
 use crate::succession::{Heir, Lateness, Watch};
 use crate::view::View;
 use crate::worker::State;
@@ -202,7 +202,12 @@ impl<H: Holder> ControlLoop<H> {
 
     fn marks(&self) -> Marks {
         let mut marked: Vec<PartitionId> = self.shared.with_watch(|watch| watch.marks().collect());
-        marked.extend(self.holder.stuck());
+        let stuck = self.holder.stuck();
+        if stuck.is_empty() && !marked.is_empty() {
+            let turn = (now() - Instant::default()).div_duration_f64(LONGEST) as usize;
+            return Marks::sparing(&marked, &self.holder.held(), turn);
+        }
+        marked.extend(stuck);
         marked.sort_unstable();
         Marks::of(marked)
     }

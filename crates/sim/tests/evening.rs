@@ -57,3 +57,27 @@ fn an_evening_fails_no_request_deposes_no_healthy_node_and_moves_few_partitions(
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
+
+/// M14, M15: so far from the pool, each takeover lasts until the zone's silence has been noticed.
+#[test]
+fn slow_takeovers_from_a_lost_zone_depose_no_survivor() {
+    let evening = Evening {
+        weight: 200,
+        load: 15,
+        pool_delay_us: 50_000,
+        patience_ms: 3000,
+        loses_a_zone: true,
+        ..Evening::USUAL
+    };
+    let mut outcomes = Vec::new();
+    run_seeds(
+        0..3,
+        3,
+        |seed| evening.simulate(seed, false),
+        |report| {
+            outcomes.push((report.verdict, report.takeovers_from_the_healthy));
+            ControlFlow::Continue(())
+        },
+    );
+    assert_eq!(outcomes, vec![(Ok(()), 0); 3]);
+}

@@ -80,7 +80,7 @@ impl<O: Operation> Ownership<O> {
         });
     }
 
-    /// Whether it has for a moment been unable to serve, for want of a memory node that an heir might reach. Load can
+    /// M14: whether it has for a moment been unable to serve, for want of a memory node that an heir might reach. Load can
     /// make jobs wait too, so waiting counts only if the worker `has_silent_link`.
     pub fn is_stuck(&self, has_silent_link: bool) -> bool {
         let queues = self.queues.borrow();
@@ -93,8 +93,12 @@ impl<O: Operation> Ownership<O> {
         let is_old = |tick| self.ticks_since(tick) > STUCK_AFTER;
         let is_held_up = matches!(queues.obstacle, Some(Error::Pool(_)))
             || has_silent_link && jobs.map(|job| job.submitted_tick).any(is_old);
-        is_old(self.able_tick.get()) && (has_silent_link || self.partition.get().is_some())
-            || is_held_up && self.fenced().is_none_or(|partition| partition.needs_unheard_member())
+        let is_unable = is_old(self.able_tick.get()) && (has_silent_link || self.partition.get().is_some());
+        (is_unable || is_held_up)
+            && match self.fenced() {
+                Some(partition) => partition.needs_unheard_member(),
+                None => self.shared.site.may_need_unheard_member(self.id),
+            }
     }
 
     /// How long until the batch in flight would be refused, were it still unsent.

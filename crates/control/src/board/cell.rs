@@ -76,6 +76,21 @@ impl Marks {
         Marks(runs)
     }
 
+    /// M15: covers none of `held` but those among `partitions`. If that takes too many runs, each `turn` has others.
+    /// Both lists are in order.
+    pub fn sparing(partitions: &[PartitionId], held: &[PartitionId], turn: usize) -> Marks {
+        let held_up_to = |end: PartitionId| held.partition_point(|&at| at < end);
+        let runs =
+            Vec::from_iter(partitions.chunk_by(|&last, &next| held_up_to(next) <= held_up_to(last + 1)));
+        // One run stays from each turn to the next, or heirs would begin their wait again.
+        let first = turn * (MARKED_RUNS - 1) % runs.len().max(1);
+        let mut marks = Marks::default();
+        for (mark, run) in marks.0.iter_mut().zip(runs[first..].iter().chain(&runs[..first])) {
+            *mark = [run[0], run[run.len() - 1] + 1];
+        }
+        marks
+    }
+
     pub fn is_empty(self) -> bool {
         self == Marks::default()
     }
@@ -231,6 +246,17 @@ mod tests {
         assert_eq!(covered(Marks::of([0, 1, 4, 9])), [0, 1, 4, 9]);
         assert_eq!(covered(Marks::of([0, 2, 4, 7])), [0, 2, 4, 5, 6, 7]);
         assert!(Marks::of([]).is_empty() && !Marks::of([0]).is_empty());
+    }
+
+    #[test]
+    fn sparing_marks_take_turns_and_cover_nothing_that_is_served() {
+        let covered = |turn| {
+            let marks = Marks::sparing(&[0, 2, 4, 7, 8, 10], &[3, 4, 5, 9, 11], turn);
+            Vec::from_iter((0..12).filter(|&at| marks.touch(at..at + 1)))
+        };
+        assert_eq!(covered(0), [0, 1, 2, 4, 7, 8]);
+        assert_eq!(covered(1), [0, 1, 2, 7, 8, 10]);
+        assert!(Marks::sparing(&[], &[1], 5).is_empty());
     }
 
     #[test]

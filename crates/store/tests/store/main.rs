@@ -10,6 +10,7 @@ mod floods;
 mod frames;
 mod history;
 mod losses;
+mod marks;
 mod pages;
 mod patience;
 mod pins;

@@ -111,13 +111,33 @@ pub fn with_hash_bits(
     partitions: PartitionId,
     test: impl AsyncFnOnce(Rig) + 'static,
 ) {
-    let rig = Rig { nodes: sizes.iter().copied().map(start_node).collect(), partitions };
+    with_nodes(hash_bits, sizes.iter().copied().map(start_node).collect(), partitions, test);
+}
+
+/// Three memory nodes that answer each verb after `delay`.
+pub fn with_distant_members(delay: Duration, partitions: PartitionId, test: impl AsyncFnOnce(Rig) + 'static) {
+    let start = |_| {
+        let mut node = start_node(100);
+        node.config.delay = delay;
+        node.restart();
+        node
+    };
+    with_nodes(10, (0..3).map(start).collect(), partitions, test);
+}
+
+fn with_nodes(
+    hash_bits: u32,
+    nodes: Vec<TestNode>,
+    partitions: PartitionId,
+    test: impl AsyncFnOnce(Rig) + 'static,
+) {
+    let (members, rig) = (nodes.len(), Rig { nodes, partitions });
     let options = tenure_pool::Options {
         partitions: Some(partitions.into()),
         segment_bytes: Some(SEGMENT_BYTES),
         cells: Some(16),
-        member_limit: sizes.len().max(5) as _,
-        copies: if sizes.len() < 3 { 1 } else { 2 },
+        member_limit: members.max(5) as _,
+        copies: if members < 3 { 1 } else { 2 },
         hash_bits: Some(hash_bits),
         ..Default::default()
     };
