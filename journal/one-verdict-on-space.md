@@ -62,4 +62,6 @@ Every member was starved by then, so neither S180 nor S181 was at work.
 | Half | 2 of 42 |
 | All | The first, before any member died |
 
-So that room is also what takes in a dead member's indexes. `experiments/renewals-from-the-reserve.patch` has the quarter, which has had too few tests to ship.
+So that room is also what takes in a dead member's indexes. Renewals get the quarter (S182). On the present commit path, 200 more seeds of `renewals-in-a-full-pool` passed.
+
+In a real pool of 72 MiB that was full of 20 KB values, about 210 to 280 were given deadlines before `OOM`, in two runs. After 8 s of cleaning, 155 more were, through a gateway. Deletes went on.

@@ -55,6 +55,10 @@ pub trait Keyspace {
     /// The deadline is in the future, and the value within `max_value_bytes`. The value may be a slice of the
     /// request's buffer.
     fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes);
+    /// As [`Self::put`], with the bytes that the key has.
+    fn renew(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>) {
+        self.put(key, kind, deadline_ms, self.bytes(key));
+    }
     /// Those of the keys' collections, as this execution has left them. Once one is missing, [`Self::must_stop`] is
     /// true until it is loaded. An execution that ends without stopping then counts for nothing.
     fn pages(&self) -> &dyn Pages;

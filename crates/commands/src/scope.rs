@@ -163,6 +163,10 @@ impl<'a> Scope<'a> {
         self.keys.put(self.first + key, kind, deadline_ms, value);
     }
 
+    pub fn renew(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>) {
+        self.keys.renew(self.first + key, kind, deadline_ms);
+    }
+
     pub fn delete(&mut self, key: usize) {
         self.keys.delete(self.first + key);
     }

@@ -334,6 +334,10 @@ impl<K: Keyspace> Keyspace for ScriptKeys<'_, K> {
         self.keys.put(self.outer(key), kind, deadline_ms, value);
     }
 
+    fn renew(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>) {
+        self.keys.renew(self.outer(key), kind, deadline_ms);
+    }
+
     fn pages(&self) -> &dyn Pages {
         self.keys.pages()
     }

@@ -141,6 +141,7 @@ const SABOTAGES: &[&str] = &[
     "H3.hold",
     "H5",
     "T10",
+    "S182",
     "T11",
     "T13",
     "S30.count",

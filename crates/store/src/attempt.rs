@@ -16,7 +16,7 @@ use crate::keys::{Change, Impact, Keys, Stored, entry_of, expiry_of, has_ended};
 use crate::meter::{BUDGET_TIME, LENGTHY_TIME, Meter};
 use crate::ownership::Queues;
 use crate::pages::{PageWork, Pinned, Replaced, Settlement, Shelf, extent_in};
-use crate::staging::{Effects, changed, has_put};
+use crate::staging::{Effects, changed};
 use crate::told_time::Readings;
 use crate::view::{Cached, Seen, View};
 use crate::{Access, Operation, Refusal, Time};
@@ -116,7 +116,7 @@ impl<O: Operation> Run<O> {
                 .filter_map(|(number, value)| Some((number, expiry_of(&entry_of(value.as_ref()?)))))
                 .collect(),
             replaced_bytes: replaced.filter_map(|((_, value), _)| Some(value.as_ref()?.bytes.len())).sum(),
-            puts: impact.grows && has_put(&changes),
+            need: impact.need_of(&changes),
             cause: impact.cause,
             origin: timing.origin_ms.get().map(|unix_ms| Origin { at: timing.at, unix_ms }),
             settlement: self.settle(&changes, pages, &mut held, meter.bytes()).await?,

@@ -9,6 +9,7 @@ use tenure_partition::{Key, KeyHash, Value, Write};
 use crate::Operation;
 use crate::clock::Origin;
 use crate::job::Job;
+use crate::keys::Need;
 use crate::observer::Found;
 use crate::room::Charge;
 
@@ -21,8 +22,8 @@ pub(crate) struct Batch<O> {
     positions: HashTable<u32>,
     /// Of the keys and values.
     pub bytes: usize,
-    /// S10: one of its jobs stored more than it removed.
-    pub has_puts: bool,
+    /// The greatest of its jobs'.
+    pub need: Need,
     pub has_pages: bool,
     /// Set if a write counts its deadline from the time.
     pub origin: Option<Origin>,
@@ -47,7 +48,7 @@ impl<O> Default for Batch<O> {
             writes: Rc::default(),
             positions: HashTable::new(),
             bytes: 0,
-            has_puts: false,
+            need: Need::Relief,
             has_pages: false,
             origin: None,
             jobs: Vec::new(),
@@ -169,7 +170,7 @@ impl<O: Operation> Batch<O> {
     pub fn forget_writes(&mut self) {
         Rc::get_mut(&mut self.writes).expect("its append has ended").clear();
         self.positions.clear();
-        (self.bytes, self.has_puts, self.has_pages) = (0, false, false);
+        (self.bytes, self.need, self.has_pages) = (0, Need::Relief, false);
         self.origin = None;
         self.charges.clear();
         self.expired.clear();

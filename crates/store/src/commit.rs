@@ -16,6 +16,8 @@ use tenure_partition::{Error, Partition, Write};
 
 use crate::activity::Step;
 use crate::flight::Flying;
+use crate::job::Job;
+use crate::keys::Need;
 use crate::keys::entry_of;
 use crate::ownership::{Finished, Ownership};
 use crate::pages::is_page;
@@ -116,8 +118,8 @@ impl<O: Operation> Ownership<O> {
                 }
             }
             let (writes, has_puts, is_late) = {
-                let Flying { batch, has_puts, is_late, .. } = &self.queues.borrow().flying.batches[0];
-                (batch.writes.clone(), *has_puts, *is_late)
+                let Flying { batch, need, is_late, .. } = &self.queues.borrow().flying.batches[0];
+                (batch.writes.clone(), need.is_put(), *is_late)
             };
             match partition.poll_saved(context, has_puts, &writes, |write| self.note_committed(write)) {
                 Poll::Ready(true) => {}
@@ -133,19 +135,22 @@ impl<O: Operation> Ownership<O> {
     }
 
     async fn append_oldest(self: &Rc<Self>, partition: &Rc<Partition>, time_news: &mut TimeNews<'_>) {
-        let (writes, origin, has_puts) = {
-            let Flying { batch, has_puts, .. } = &self.queues.borrow().flying.batches[0];
-            (batch.writes.clone(), batch.origin, *has_puts)
+        let (writes, origin, need) = {
+            let Flying { batch, need, .. } = &self.queues.borrow().flying.batches[0];
+            (batch.writes.clone(), batch.origin, *need)
         };
+        let has_puts = need.is_put();
         self.queues.borrow_mut().bars_puts = has_puts && self.is_short_of_room();
         self.admit_crowded_out(partition);
         let append = async move {
             if let Some(origin) = origin.filter(|_| partition.batches_sent() == 0) {
                 self.shared.clock.confirm(origin, self.patience_left()).await?;
             }
-            partition
-                .append_as(has_puts, &writes, self.patience_left(), |write| self.note_committed(write))
-                .await
+            let (patience, committed) = (self.patience_left(), |write: &Write| self.note_committed(write));
+            match need {
+                Need::Renewal => Box::pin(partition.append_renewals(&writes, patience, committed)).await,
+                _ => partition.append_as(has_puts, &writes, patience, committed).await,
+            }
         };
         let followers = poll_fn(|context| {
             self.send_followers(partition, time_news, context);
@@ -187,13 +192,13 @@ impl<O: Operation> Ownership<O> {
         time_news: &mut TimeNews,
         context: &mut Context<'_>,
     ) -> Poll<bool> {
-        let (Flying { batch, has_puts, launched, .. }, clock) =
+        let (Flying { batch, need, launched, .. }, clock) =
             (&self.queues.borrow().flying.batches[position], &self.shared.clock);
         if batch.origin.is_some() && !clock.is_confirmed(*launched) {
             ready!(time_news.as_mut().poll(context));
         }
         let has_right_deadlines = batch.origin.is_none_or(|origin| clock.vouch_for(origin).is_ok());
-        Poll::Ready(has_right_deadlines && partition.send_now(*has_puts, &batch.writes))
+        Poll::Ready(has_right_deadlines && partition.send_now(need.is_put(), &batch.writes))
     }
 
     #[inline]
@@ -238,8 +243,8 @@ impl<O: Operation> Ownership<O> {
     /// Closes the staged batch, and returns whether it has anything to write.
     fn launch(self: &Rc<Self>) -> bool {
         let queues = &mut *self.queues.borrow_mut();
-        let has_puts =
-            queues.staged.has_puts && queues.staged.writes.iter().any(|write| write.value.is_some());
+        let has_values = queues.staged.writes.iter().any(|write| write.value.is_some());
+        let need = if has_values { queues.staged.need } else { Need::Relief };
         self.stage_feed(queues);
         self.stage_stamp(queues);
         let other_writes = queues.staged.writes.len();
@@ -258,7 +263,7 @@ impl<O: Operation> Ownership<O> {
             batch,
             sent_jobs,
             sheets,
-            has_puts,
+            need,
             has_followed: false,
             must_wait: false,
             launched,
@@ -336,10 +341,11 @@ impl<O: Operation> Ownership<O> {
                     batches.iter().rposition(|flying| flying.has_followed && !hooks::sabotaged("S30.doubt"));
                 queues.take_sent(last.unwrap_or(0) + 1, &mut in_doubt);
             } else if error == Error::Full {
-                // S10: deletes that shared a batch with puts get another chance, on their own.
-                let Flying { batch, sent_jobs, .. } = &mut batches[0];
+                // S10: deletes and renewals that shared a batch with greater needs get another chance, on their own.
+                let Flying { batch, sent_jobs, need, .. } = &mut batches[0];
                 let sent = &mut batch.jobs[..*sent_jobs];
-                sent.iter_mut().filter(|job| job.puts).for_each(|job| job.refuse(Refusal::Full));
+                let is_refused = |job: &&mut Job<O>| job.puts && !(job.only_renews && *need == Need::Growth);
+                sent.iter_mut().filter(is_refused).for_each(|job| job.refuse(Refusal::Full));
             }
             queues.receipts.ledger().into_iter().for_each(Ledger::undo_flight);
             queues.unconfirmed.note_ends(queues.flying.batches.len());

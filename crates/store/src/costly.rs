@@ -58,7 +58,7 @@ impl Executed {
     }
 
     pub fn puts(&self) -> bool {
-        self.effects.puts
+        self.effects.need.is_put()
     }
 }
 

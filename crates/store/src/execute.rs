@@ -13,7 +13,7 @@ use crate::keys::{Change, Entry, Impact, Keys, Stored, lifetime_of};
 use crate::meter::{CHEAP_BYTES, Meter};
 use crate::ownership::{Finished, Ownership, Queues};
 use crate::pages::{PageWork, Shelf};
-use crate::staging::{Effects, changed, has_put};
+use crate::staging::{Effects, changed};
 use crate::stats::count;
 use crate::told_time::Readings;
 use crate::view::{Cached, Dependency, LONG_VALUE_BYTES, Missing, Seen, State, View};
@@ -257,7 +257,7 @@ impl<O: Operation> Ownership<O> {
         }
         let origin = origin_ms.get().map(|unix_ms| Origin { at: now(), unix_ms });
         let effects = Effects {
-            puts: impact.grows && has_put(changes),
+            need: impact.need_of(changes),
             cause: impact.cause,
             origin,
             expired,

@@ -15,6 +15,7 @@ use tenure_pool::Moment;
 use crate::Operation;
 use crate::batch::{Batch, Filter};
 use crate::job::Job;
+use crate::keys::Need;
 use crate::ownership::{Finished, Queues};
 use crate::room::Charge;
 
@@ -24,8 +25,8 @@ pub(crate) struct Flying<O> {
     pub sent_jobs: usize,
     /// How many sheets of receipts it writes.
     pub sheets: usize,
-    /// Whether any of its jobs puts a value. S10: receipts do not count, or a full pool would refuse deletes.
-    pub has_puts: bool,
+    /// Of its jobs. S10: receipts do not count, or a full pool would refuse deletes.
+    pub need: Need,
     /// It has been sent behind another, and so shares any doubt about that one.
     pub has_followed: bool,
     /// It could not be, and is tried again only when it is the oldest.

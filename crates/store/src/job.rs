@@ -70,6 +70,8 @@ pub(crate) struct JobState<O> {
     pub promise: Option<Box<Promise>>,
     /// Its last execution that changed anything stored a value.
     pub puts: bool,
+    /// S182: and that was only to change deadlines.
+    pub only_renews: bool,
     /// It is a client's read, and the cache has not yet been told of it.
     pub is_news: bool,
     pub has_sender: bool,
@@ -95,6 +97,7 @@ impl<O: Operation> JobState<O> {
             refusal: None,
             promise: None,
             puts: false,
+            only_renews: false,
             is_news: work.is_client_read(access),
             has_sender: sending.is_some(),
             has_staged: false,

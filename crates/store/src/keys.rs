@@ -40,12 +40,36 @@ pub(crate) fn has_ended(value: &Option<Value>, time: Time) -> bool {
         .is_some_and(|ms| ms <= time.earliest_ms)
 }
 
+/// What a write asks of the pool's space. A full pool refuses the greatest first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Need {
+    /// S10: it only deletes, or shrinks values.
+    #[default]
+    Relief,
+    /// S182: it stores values again with other deadlines.
+    Renewal,
+    Growth,
+}
+
+impl Need {
+    pub fn is_put(self) -> bool {
+        self != Need::Relief
+    }
+}
+
 /// The most that any of an execution's puts has done.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Impact {
-    /// It has put a value, other than by [`Keys::shrink`].
-    pub grows: bool,
+    pub need: Need,
     pub cause: Cause,
+}
+
+impl Impact {
+    /// A later delete may have undone every put.
+    #[inline]
+    pub fn need_of(self, changes: &[Change]) -> Need {
+        if changes.iter().any(|change| matches!(change, Change::Put(_))) { self.need } else { Need::Relief }
+    }
 }
 
 #[derive(Clone)]
@@ -164,8 +188,14 @@ impl Keys<'_> {
 
     #[inline]
     pub fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, bytes: Bytes) {
-        self.impact.grows = true;
+        self.impact.need = Need::Growth;
         self.shrink(key, kind, deadline_ms, bytes);
+    }
+
+    /// As [`Self::put`], with the bytes that the key has. S182: a full pool takes that, within limits.
+    pub fn renew(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>) {
+        self.impact.need = self.impact.need.max(Need::Renewal);
+        self.shrink(key, kind, deadline_ms, self.bytes(key));
     }
 
     /// As [`Self::put`], for a value that has only lost some of its members. S10: that counts as a delete.
@@ -178,7 +208,9 @@ impl Keys<'_> {
     /// A head, with its pages.
     pub fn put_collection(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, update: Update) {
         update.pages.into_iter().for_each(|(id, page)| self.put_page(id, page));
-        self.impact.grows |= !update.only_removes;
+        if !update.only_removes {
+            self.impact.need = Need::Growth;
+        }
         self.impact.cause = self.impact.cause.max(update.cause);
         self.store(key, kind, deadline_ms, update.head);
     }

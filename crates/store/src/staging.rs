@@ -8,7 +8,7 @@ use tenure_partition::{Key, Partition};
 use crate::clock::Origin;
 use crate::execute::Delay;
 use crate::job::Job;
-use crate::keys::Change;
+use crate::keys::{Change, Need};
 use crate::observer::{Expired, Found};
 use crate::ownership::{Ownership, Queues};
 use crate::pages::{PageWork, Replaced, Settlement};
@@ -17,8 +17,7 @@ use crate::{Access, Operation, Refusal};
 /// What is staged with a job's changes.
 #[derive(Default)]
 pub(crate) struct Effects {
-    /// S10: it is not just a delete.
-    pub puts: bool,
+    pub need: Need,
     /// Of its puts.
     pub cause: Cause,
     pub origin: Option<Origin>,
@@ -35,10 +34,6 @@ pub(crate) fn changed(changes: &[Change]) -> impl Iterator<Item = usize> {
     (0..changes.len()).filter(|&number| !matches!(changes[number], Change::None))
 }
 
-pub(crate) fn has_put(changes: &[Change]) -> bool {
-    changes.iter().any(|change| matches!(change, Change::Put(_)))
-}
-
 impl<O: Operation> Ownership<O> {
     /// As [`Self::stage`], for a job that was executed on the spot. It has yet to settle its pages, and may have to wait.
     #[inline]
@@ -50,7 +45,7 @@ impl<O: Operation> Ownership<O> {
         (changes, pages): (&mut [Change], PageWork),
         effects: Effects,
     ) -> Result<bool, Delay> {
-        if queues.bars_puts && effects.puts {
+        if queues.bars_puts && effects.need.is_put() {
             job.puts = true;
             return Err(Delay::Barred);
         }
@@ -82,7 +77,7 @@ impl<O: Operation> Ownership<O> {
         queues: &mut Queues<O>,
         job: &mut Job<O>,
         changes: &mut [Change],
-        Effects { puts, cause, origin, mut expired, settlement, replaced_bytes }: Effects,
+        Effects { need, cause, origin, mut expired, settlement, replaced_bytes }: Effects,
     ) -> bool {
         if let Some(origin) = origin {
             if !self.shared.clock.is_known() {
@@ -99,19 +94,20 @@ impl<O: Operation> Ownership<O> {
         let largest_put = changes.iter().filter_map(put_bytes).max();
         // What pages held is not known here, and a pop must not be refused.
         let freed_bytes = if settlement.is_some() { usize::MAX } else { replaced_bytes };
-        let puts = match self.make_sure_of_receipt(queues, job, freed_bytes) {
-            Ok(counts_as_put) => puts || counts_as_put,
+        let need = match self.make_sure_of_receipt(queues, job, freed_bytes) {
+            Ok(true) => Need::Growth,
+            Ok(false) => need,
             Err(refusal) => {
                 job.refuse(refusal);
                 return false;
             }
         };
-        job.puts = puts;
+        (job.puts, job.only_renews) = (need.is_put(), need == Need::Renewal);
         if largest_put.max(settlement.as_deref().map(Settlement::largest_value)) > Some(limit) {
             job.refuse(Refusal::TooLarge { what: "the value", limit });
             return false;
         }
-        if job.puts && site.is_full() {
+        if need == Need::Growth && site.is_full() {
             job.refuse(Refusal::Full);
             return false;
         }
@@ -123,7 +119,7 @@ impl<O: Operation> Ownership<O> {
             job.refuse(Refusal::IndexTooLarge);
             return false;
         }
-        queues.staged.has_puts |= puts;
+        queues.staged.need = queues.staged.need.max(need);
         if let Some(settlement) = settlement {
             self.stage_settlement(queues, *settlement, job.work.is_reaping());
         }

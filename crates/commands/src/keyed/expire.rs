@@ -5,7 +5,7 @@ use tenure_resp::{Reply, Request};
 
 use super::deadline::Unit;
 use super::string::string_value;
-use super::{integer, is, put_unless_past};
+use super::{integer, is};
 use crate::call::quote;
 use crate::events::Event;
 use crate::failure::{Failure, Outcome};
@@ -136,7 +136,10 @@ fn change_deadline(keys: &mut Scope<'_>, deadline_ms: Option<u64>) -> Outcome {
         true => Summary::in_head(entry.value)?.record(deadline_ms),
         false => (entry.kind, deadline_ms),
     };
-    if put_unless_past(keys, 0, kind, deadline_ms, keys.bytes(0)) {
+    if deadline_ms.is_some_and(|deadline_ms| keys.has_passed(deadline_ms)) {
+        keys.delete_telling(0, Event::EXPIRED);
+    } else {
+        keys.renew(0, kind, deadline_ms);
         keys.tell(0, event);
     }
     Ok(())

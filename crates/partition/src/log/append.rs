@@ -102,6 +102,30 @@ impl Partition {
         self.append_for(purpose_of(has_puts), writes, room_patience, committed).await
     }
 
+    /// S182: for a batch whose only puts store a key's value again with another deadline. They are puts like any other
+    /// for as long as those get room.
+    pub async fn append_renewals(
+        self: &Rc<Self>,
+        writes: &[Write],
+        room_patience: Duration,
+        mut committed: impl FnMut(&Write) -> bool,
+    ) -> Result<(), Error> {
+        let (space, deadline) = (&self.site.space, now() + room_patience);
+        let room = space.room(&self.usual_members());
+        if room.is_held || !room.is_starved {
+            match self.append_for(Purpose::Puts, writes, room_patience, &mut committed).await {
+                Err(Error::Full) if !room.is_held && self.site.is_full() => {}
+                outcome => return outcome,
+            }
+        }
+        // S30: a batch that has been sent ahead is past refusing.
+        if self.batches_sent() == 0 {
+            let borrowed = || self.borrowed_log_segment();
+            space.await_leave_to_renew(self.id, borrowed, deadline.min(now() + PATIENCE)).await?;
+        }
+        self.append_for(Purpose::Renewal, writes, deadline - now(), committed).await
+    }
+
     pub(crate) async fn append_for(
         self: &Rc<Self>,
         purpose: Purpose,
@@ -149,12 +173,13 @@ impl Partition {
             (log.is_appending, log.was_quiet) = (false, false);
             log.spares.truncate(1);
         }
-        if purpose == Purpose::Relief {
+        let may_have_borrowed = matches!(purpose, Purpose::Relief | Purpose::Renewal);
+        if may_have_borrowed {
             self.note_borrowing(writes, saved.is_err_and(Error::is_lack_of_room));
         }
         let Ok(encoded) = saved else { return };
-        let is_relief = purpose != Purpose::Puts
-            && (purpose == Purpose::Relief || writes.iter().all(|write| write.value.is_none()));
+        let is_relief = may_have_borrowed
+            || purpose == Purpose::Settling && writes.iter().all(|write| write.value.is_none());
         self.publish(writes, encoded, is_relief, committed);
         assert!(self.is_log_published(), "S4: what has become visible is exactly what is saved");
         self.fetch_spare_in_time();
@@ -185,14 +210,14 @@ impl Partition {
             None => lay_out(&segments.geometry, FIRST_BATCH_AT, 0, writes),
         };
         let needed = steps.iter().filter(|step| step.opens_segment).count() + usize::from(open.is_none());
-        let is_puts = attempt.purpose == Purpose::Puts;
-        if is_puts && !self.has_index_room(steps.len()) {
+        let (is_puts, is_paced) = (attempt.purpose == Purpose::Puts, attempt.purpose.is_paced());
+        if is_paced && !self.has_index_room(steps.len()) {
             Box::pin(self.await_index_room(steps.len(), attempt.deadline)).await?;
             return Box::pin(self.try_append(writes, attempt)).await;
         }
         // S10: frees repay the reserve first, so a free segment shows that puts take nothing from it.
         let wanted = needed.max((is_puts && self.borrowed_log_segment().is_some()).into());
-        if self.log.borrow().spares.len() < wanted || is_puts && self.tail_is_at_limit() {
+        if self.log.borrow().spares.len() < wanted || is_paced && self.tail_is_at_limit() {
             Box::pin(self.make_room(wanted, attempt.purpose, attempt.deadline)).await?;
             self.close_run_if_unfit();
             if self.log.borrow().spares.len() < needed || self.open_cursor().is_some() != open.is_some() {
@@ -362,7 +387,7 @@ impl Partition {
     /// Claims until `needed` spares are on one pair.
     async fn make_room(&self, needed: usize, purpose: Purpose, deadline: Instant) -> Result<(), Error> {
         // S10: a takeover must stay quick, so puts wait rather than outrun the checkpoints.
-        while purpose == Purpose::Puts && self.tail_is_at_limit() {
+        while purpose.is_paced() && self.tail_is_at_limit() {
             hooks::probe("log: puts were throttled by the tail's length");
             self.site.space.note_wait();
             if now() >= deadline {

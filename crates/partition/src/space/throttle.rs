@@ -7,6 +7,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::lock::Mutex;
 use tenure_host::{Instant, Signal, hooks, now, sleep, timeout};
 use tenure_pool::{MemberId, PartitionId};
@@ -26,14 +27,32 @@ pub(crate) enum Purpose {
     Puts,
     /// Deletes, or a small batch that an heir appends again. These may use the reserve.
     Relief,
+    /// S182: values that are stored again with another deadline, where puts get no room. These may use part of the reserve.
+    Renewal,
     /// A large batch that an heir appends again. It takes only free segments, and is not rationed.
     Settling,
+}
+
+impl Purpose {
+    /// Whether it waits for checkpoints to keep up, and for room for them.
+    pub fn is_paced(self) -> bool {
+        matches!(self, Purpose::Puts | Purpose::Renewal)
+    }
 }
 
 /// A whole bundle, for the cycle that turns deletes into free space. T10: and room for its checkpoint to grow, as each
 /// borrowed segment that stays lengthens the manifest.
 pub(super) fn left_by_relief(quota: Quota) -> usize {
     quota.bundle + quota.survivors / 2
+}
+
+/// S182: three quarters of the room for deletes as well. A first deadline lengthens a record, and no cleaning repays that.
+fn left_by_renewals(quota: Quota) -> usize {
+    if hooks::sabotaged("S182") {
+        left_by_relief(quota)
+    } else {
+        quota.total - (quota.total - left_by_relief(quota)) / 4
+    }
 }
 
 #[derive(Default)]
@@ -140,10 +159,53 @@ impl Space {
         let claimed = match purpose {
             Purpose::Puts => self.claim_for_puts(claimant, count, deadline).await,
             Purpose::Relief => self.claim_all(claimant, count, deadline, left_by_relief).await,
+            Purpose::Renewal => {
+                let claiming =
+                    self.claim_all(claimant, count, self.renewal_deadline(deadline), left_by_renewals);
+                claiming.await.map_err(|_| self.refuse_renewals(claimant.partition))
+            }
             Purpose::Settling => self.claim_all(claimant, count, deadline, |_| usize::MAX).await,
         };
         self.segments.counters.time_awaiting_room.update(|total| total + began.elapsed());
         claimed.map_err(|error| self.explain(claimant.partition, error))
+    }
+
+    /// S182: before renewals go into a segment that deletes may have borrowed, which `borrowed` gives while there is one.
+    pub async fn await_leave_to_renew(
+        &self,
+        partition: PartitionId,
+        borrowed: impl Fn() -> Option<Segment>,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let deadline = self.renewal_deadline(deadline);
+        while let Some(segment) = borrowed() {
+            let members = segment.members().into_iter().filter(|&member| self.is_fit(member));
+            if !join_all(members.map(|member| self.lists_enough(member, 0, left_by_renewals)))
+                .await
+                .contains(&false)
+            {
+                break;
+            }
+            if now() >= deadline {
+                return Err(self.refuse_renewals(partition));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    fn renewal_deadline(&self, deadline: Instant) -> Instant {
+        if self.room(&[]).is_hopeless_to_renew { now() } else { deadline }
+    }
+
+    fn refuse_renewals(&self, partition: PartitionId) -> Error {
+        let error = self.explain(partition, Error::NO_ROOM);
+        if error != Error::NO_ROOM {
+            return error;
+        }
+        hooks::probe("space: renewals had used their part of the reserve");
+        self.accounts.borrow_mut().renewal_refused_at = Some(now());
+        self.refuse_puts()
     }
 
     /// A wait for segments also runs out if the memory nodes are away, or too slow.

@@ -96,6 +96,7 @@ pub(super) struct Accounts {
     /// When a shortage was last found to be [`LASTING`].
     lasted_at: Option<Instant>,
     pub refused_at: Option<Instant>,
+    pub renewal_refused_at: Option<Instant>,
     /// When a put last waited for a cycle.
     pub waited_at: Option<Instant>,
 }
@@ -168,6 +169,8 @@ pub(crate) struct Room {
     pub had_lasting_shortage: bool,
     /// C22: how long a put may wait if the pool turns out to be overfull. `None` if that is no reason to refuse it.
     pub patience: Option<Duration>,
+    /// S182: renewals have just waited for the reserve in vain, so the next do not wait.
+    pub is_hopeless_to_renew: bool,
     /// Waiting will not bring puts a segment, so the pool is full.
     pub is_hopeless: bool,
 }
@@ -212,6 +215,7 @@ impl Room {
             delays_puts: is_tight && within(accounts.waited_at, LASTING),
             had_lasting_shortage: within(accounts.lasted_at, FAR_CLAIMS),
             patience,
+            is_hopeless_to_renew: within(accounts.renewal_refused_at, RELAPSE),
             is_hopeless: (is_held || is_starved)
                 && !cleaning_pays
                 && accounts.shortage_began(now).is_some_and(|began| now - began >= hopeless_after),

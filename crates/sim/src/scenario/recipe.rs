@@ -332,6 +332,7 @@ impl Recipe {
             "H3" | "H3.hold" | "H3.bound" => Recipe::Drill(Drill::LateReader),
             "T10" => Recipe::Drill(Drill::ScatteredShrinking),
             "S181" => Recipe::Drill(Drill::SteadyOverwrites),
+            "S182" => Recipe::Drill(Drill::RenewalsInAFullPool),
             "T11" | "T13" => Recipe::Drill(Drill::Pages),
             "S48" | "S49" | "S49.feed" => Recipe::Drill(Drill::UnreadFields),
             "S123" => Recipe::Drill(Drill::EarlierHeir),

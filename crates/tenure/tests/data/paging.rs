@@ -327,7 +327,7 @@ fn a_full_pool_can_be_emptied_after_any_removals() {
 }
 
 #[test]
-fn a_full_pool_says_so_in_status() {
+fn a_full_pool_says_so_and_takes_deadlines() {
     let cluster = cluster_of(24 << 20);
     let (mut ours, value) = (cluster.connect(), "x".repeat(20_000));
     let says_full = || {
@@ -340,5 +340,10 @@ fn a_full_pool_says_so_in_status() {
     while ours.insist(&format!("SET {keys} {value}")).as_text() == Some("OK") || !says_full() {
         assert!(began.elapsed() < Duration::from_secs(60), "status never says that the pool is full");
         keys += 1;
+    }
+    for key in 0..20 {
+        assert_eq!(ours.insist(&format!("EXPIRE {key} 600")), Value::Integer(1), "{key}");
+        assert!(ours.insist(&format!("TTL {key}")).as_integer().is_some_and(|seconds| seconds > 0));
+        assert_eq!(ours.insist(&format!("GET {key}")).as_text(), Some(&value[..]));
     }
 }

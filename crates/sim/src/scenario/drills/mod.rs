@@ -166,6 +166,8 @@ pub enum Drill {
     ScatteredShrinking,
     /// A drill: all the keys of a full pool are deleted at once, with receipts, and none may time out
     DeletesInABurst,
+    /// A drill: every key of a full pool gets a deadline, for as long as that is taken, and then deletes must work
+    RenewalsInAFullPool,
     /// A drill: a pool of 1.5 times its data is overwritten, and puts must wait neither for room nor for claims
     SteadyOverwrites,
     /// A drill: members of a crowded pool are away in turn, and their partners' copies are folded
@@ -291,7 +293,7 @@ impl Drill {
                 Some(2)
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes | SteadyOverwrites => Some(2),
-            AbandonedCycles => None,
+            AbandonedCycles | RenewalsInAFullPool => None,
             NewerSeats | StarvedGateway | UncarriedReads | SlowCallers => None,
             UndeclaredKeys | BlockedClients | Subscribers | ReplacedFunction | NewEvents => None,
             Expiries | ScriptMessages | AbandonedLoad => None,
@@ -343,6 +345,7 @@ impl Drill {
             Drill::CutFrees => (stranding::SEGMENTS, 1),
             Drill::SweptCheckpoint | Drill::MissedByOne | Drill::StoppedInADrain => (SEGMENTS, 2),
             Drill::LargeIndex => (reserves::LARGE_INDEX_SEGMENTS, 4),
+            Drill::RenewalsInAFullPool => (reserves::RENEWAL_SEGMENTS, 4),
             Drill::Feed | Drill::UnreadFields => (4 * SEGMENTS, 1),
             Drill::History | Drill::RepeatingHeir | Drill::LateReader => (history::MEMBER_SEGMENTS, 1),
             Drill::ScatteredShrinking => (reserves::SCATTERED_SEGMENTS, 1),
@@ -442,6 +445,7 @@ impl Drill {
             Drill::ManySmallDeletes => cluster.cast(&Cues::default(), reserves::many_small_deletes).await,
             Drill::ScatteredShrinking => reserves::scattered_shrinking(cluster).await,
             Drill::DeletesInABurst => bursts::delete_everything(cluster).await,
+            Drill::RenewalsInAFullPool => reserves::renewals(cluster).await,
             Drill::SteadyOverwrites => steady::overwrite_steadily(cluster).await,
             Drill::RefusedByOne => told(runs::refused_by_one(cluster).await),
             Drill::DeposedWriter => {

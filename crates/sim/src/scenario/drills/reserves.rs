@@ -22,6 +22,7 @@ pub const LARGE_INDEX_SEGMENTS: u32 = 200;
 pub const MANY_PARTITIONS: u32 = 32;
 pub const MANY_PARTITIONS_SEGMENTS: u32 = 800;
 pub const SCATTERED_SEGMENTS: u32 = 400;
+pub const RENEWAL_SEGMENTS: u32 = 300;
 /// Puts that have been refused for this long have met a full pool.
 const FULL_AFTER: Duration = Duration::from_secs(2);
 const TINY_AT_ONCE: u32 = 80;
@@ -174,4 +175,65 @@ pub async fn scattered_shrinking(cluster: &Rc<Cluster>) -> Result<(), String> {
         cluster.cast(&Cues::default(), shrink).await?;
     }
     Ok(())
+}
+
+/// S182: a deadline makes each record a sixth longer, so deadlines for all would take the reserve many times over.
+pub async fn renewals(cluster: &Rc<Cluster>) -> Result<(), String> {
+    const VALUE: [u8; 72] = [7; 72];
+    const AT_ONCE: u32 = 10;
+    const MOST_REFUSALS: u32 = 20;
+    let keys = Rc::new(RefCell::new(Vec::new()));
+    let stored = keys.clone();
+    let renew = async move |owner: Actor| {
+        let renew_until_refused = async |partition: &Rc<Partition>, keys: u32| {
+            let (mut renewed, mut refusals) = (0, 0);
+            while renewed < keys && refusals < MOST_REFUSALS {
+                let mut writes = owner.writes(renewed..renewed + AT_ONCE, Some(&VALUE));
+                writes
+                    .iter_mut()
+                    .flat_map(|write| &mut write.value)
+                    .for_each(|it| it.deadline_ms = Some(u64::MAX / 2));
+                if partition.append_renewals(&writes, SERVICE_DEADLINE, |_| true).await.is_err() {
+                    refusals += 1;
+                    sleep(Duration::from_millis(300)).await;
+                } else {
+                    renewed += AT_ONCE;
+                }
+                // A delete borrows a segment, which later renewals must not simply fill.
+                owner.delete(partition, keys..keys + 1).await?;
+            }
+            Outcome::Ok(renewed)
+        };
+        let work = async |owned: &[Rc<Partition>]| {
+            let keys = join_all(owned.iter().map(|partition| owner.fill(partition, AT_ONCE, &VALUE))).await;
+            let renewing =
+                owned.iter().zip(&keys).map(|(partition, &keys)| renew_until_refused(partition, keys));
+            let renewed: u32 = join_all(renewing).await.into_iter().sum::<Outcome<u32>>()?;
+            stored.replace(keys);
+            match renewed {
+                ..100 => Err(format!("a full pool took only {renewed} renewals").into()),
+                _ => Ok(()),
+            }
+        };
+        owner.own_all(work).await
+    };
+    cluster.cast(&Cues::default(), renew).await?;
+    if cluster.setup.has_two_copies() && cluster.world.dice.one_in(2) {
+        lose_a_node(cluster);
+    }
+    let empty = async move |heir: Actor| {
+        let empty_one = async |partition: &Rc<Partition>, keys: u32| {
+            for first in (0..keys).step_by(TINY_AT_ONCE as usize) {
+                heir.delete(partition, first..first + TINY_AT_ONCE).await?;
+            }
+            Ok(())
+        };
+        let work = async |owned: &[Rc<Partition>]| {
+            let emptying = owned.iter().zip(keys.take()).map(|(partition, keys)| empty_one(partition, keys));
+            join_all(emptying).await.into_iter().collect::<Outcome>()?;
+            Ok(heir.insist(&owned[0], (0..40, Some(&BULKY_VALUE)), SERVICE_DEADLINE).await?)
+        };
+        heir.own_all(work).await
+    };
+    cluster.cast(&Cues::default(), empty).await
 }
