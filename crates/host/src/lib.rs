@@ -112,6 +112,10 @@ pub trait Host {
     fn unread_bytes(&self, socket: SocketId) -> u64;
     /// Closes the sending half, behind what has been written. It would block while the host holds any of that itself.
     fn finish_sending(&self, socket: SocketId) -> io::Result<()>;
+    /// After that, whether the peer's program is known to have read all that was written. One on another machine never is.
+    fn has_been_read(&self, _socket: SocketId) -> bool {
+        false
+    }
     /// Whether the connection can carry only so much more, and should be replaced.
     fn is_wearing_out(&self, _socket: SocketId) -> bool {
         false

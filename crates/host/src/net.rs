@@ -129,7 +129,9 @@ pub struct Listener(Socket);
 
 impl Listener {
     pub fn bind(address: &str) -> io::Result<Listener> {
-        let empty_at = crate::now();
+        // S145: callers may have waited at an inherited one for any time.
+        let empty_at =
+            crate::os::inherited::listener_at(address).map_or_else(crate::now, |_| Instant::default());
         let socket = Socket::adopt(runtime::with(|core| core.host.listen(address))?);
         socket.readiness(|readiness| readiness.empty_at = empty_at);
         Ok(Listener(socket))
@@ -202,6 +204,11 @@ impl Stream {
     /// See [`Host::finish_sending`]. False if it must be repeated once the socket is writable.
     pub fn finish_sending(&self) -> bool {
         !matches!(self.0.attempt(WRITE, || self.0.host.finish_sending(self.0.id)), Ok(None))
+    }
+
+    /// See [`Host::has_been_read`].
+    pub fn has_been_read(&self) -> bool {
+        self.0.host.has_been_read(self.0.id)
     }
 
     /// See [`Host::is_wearing_out`].

@@ -1,5 +1,8 @@
 //! The real machine: Linux, epoll, TCP and Unix sockets.
 
+mod dialling;
+mod far_end;
+pub(crate) mod inherited;
 mod long_turns;
 
 use std::cell::{Ref, RefCell};
@@ -58,8 +61,14 @@ pub fn block_on_layer<L: Layer + 'static, T: 'static>(
     let wake_handle = Arc::new(mio::Waker::new(poll.registry(), WAKE_HANDLE)?);
     let _poll_and_wake_handle = [Counted::own(), Counted::own()];
     let lookups = Arc::new(Lookups { have_news: AtomicBool::new(false), wake_handle: wake_handle.clone() });
-    let host =
-        Rc::new(Os { poll, wake_handle, lookups, sockets: RefCell::default(), busyness: RefCell::default() });
+    let host = Rc::new(Os {
+        poll,
+        wake_handle,
+        lookups,
+        sockets: RefCell::default(),
+        attempts: RefCell::default(),
+        busyness: RefCell::default(),
+    });
     let layer = wrap(host.clone());
     let runtime = Runtime::new(layer.clone());
     let output = Rc::new(RefCell::new(None));
@@ -69,7 +78,8 @@ pub fn block_on_layer<L: Layer + 'static, T: 'static>(
     let mut ready: Vec<epoll::Event> = Vec::new();
     let (mut waiter, mut watch) = (Waiter::default(), long_turns::Watch::new(&*host));
     loop {
-        let events = ready.drain(..).flat_map(translate).chain(host.connect_to_names_now_known());
+        let failures = host.follow_dialling(&mut ready);
+        let events = ready.drain(..).flat_map(translate).chain(failures);
         let due = runtime.turn(events.inspect(|&event| layer.notice(event)));
         watch.end_turn(&*host);
         if let Some(output) = output.take() {
@@ -104,6 +114,8 @@ pub struct Os {
     wake_handle: Arc<mio::Waker>,
     lookups: Arc<Lookups>,
     sockets: RefCell<Slab<Endpoint>>,
+    /// The sockets that may be [`Endpoint::Trying`].
+    attempts: RefCell<Vec<SocketId>>,
     busyness: RefCell<Busyness>,
 }
 
@@ -114,6 +126,8 @@ enum Endpoint {
     },
     /// To its user, a connection that is slow to be made.
     AwaitingLookup(String),
+    /// Likewise. It has an open one, which may yet fail.
+    Trying(Box<Endpoint>, Box<dialling::Attempt>),
     Failed(io::Error),
 }
 
@@ -162,41 +176,12 @@ impl Os {
         Ok(sockets.insert(endpoint))
     }
 
-    fn dial(&self, id: SocketId, name: &str) -> io::Result<Endpoint> {
-        let Some(address) = names::resolve(name, &self.lookups)? else {
-            return Ok(Endpoint::AwaitingLookup(name.to_owned()));
-        };
-        let socket = socket_for(address)?;
-        socket.set_nonblocking(true)?;
-        match socket.connect(&address.into()) {
-            Err(error) if error.raw_os_error() != Some(rustix::io::Errno::INPROGRESS.raw_os_error()) => {
-                Err(error)
-            }
-            _ => self.register(id, socket, Counted::own()),
-        }
-    }
-
-    /// Returns an event for each connection that has failed.
-    fn connect_to_names_now_known(&self) -> Vec<Event> {
-        let (mut failures, have_news) = (Vec::new(), &self.lookups.have_news);
-        if have_news.load(Ordering::SeqCst) {
-            have_news.store(false, Ordering::SeqCst);
-            for (id, endpoint) in self.sockets.borrow_mut().iter_mut() {
-                if let Endpoint::AwaitingLookup(name) = endpoint {
-                    let dialled = self.dial(id, name).inspect_err(|_| failures.push(Event::HungUp(id)));
-                    *endpoint = dialled.unwrap_or_else(Endpoint::Failed);
-                }
-            }
-        }
-        failures
-    }
-
     fn register(&self, id: SocketId, socket: Socket, counted: Counted) -> io::Result<Endpoint> {
         socket.set_tcp_nodelay(true)?;
-        // Where BBR is the default, it paces bursts by a timer. Reno is the one that every kernel allows.
-        socket.set_tcp_congestion(b"reno")?;
+        // These two are only tuning, so a kernel or a route that refuses them will do.
+        // Where BBR is the default, it paces bursts by a timer.
+        _ = socket.set_tcp_congestion(b"reno");
         // With few packets in flight, the first six retransmissions come at equal gaps, and not at doubling ones.
-        // That is only tuning, so a kernel that lacks it will do.
         _ = socket.set_tcp_thin_linear_timeouts(true);
         // Otherwise an idle connection to a machine that lost power would stay open for ever.
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
@@ -268,7 +253,9 @@ impl Host for Os {
     fn listen(&self, address: &str) -> io::Result<SocketId> {
         /// The addresses that this process has proved to be its own.
         static OWN: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
-        if crate::is_path(address) {
+        if let Some(socket) = inherited::listener_at(address) {
+            return self.add(|id| self.watch(id, socket, Counted::own()));
+        } else if crate::is_path(address) {
             return self.add(|id| self.watch(id, listen_at_path(address)?, Counted::own()));
         }
         let (socket, resolved) = resolve(address)?;
@@ -338,6 +325,10 @@ impl Host for Os {
 
     fn finish_sending(&self, socket: SocketId) -> io::Result<()> {
         self.socket(socket)?.shutdown(std::net::Shutdown::Write)
+    }
+
+    fn has_been_read(&self, socket: SocketId) -> bool {
+        self.socket(socket).is_ok_and(|socket| far_end::has_read_all(&socket) == Some(true))
     }
 
     fn acknowledge(&self, socket: SocketId) {

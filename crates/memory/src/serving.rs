@@ -120,6 +120,7 @@ pub async fn serve_monitored(
     let subject = Subject(Rc::default(), standing);
     if let Some(monitor) = monitor {
         tenure_host::spawn(monitoring::serve(monitor, subject.clone()));
+        tenure_host::spawn(subject.clone().tell_of_traffic());
     }
     let storage = storage::recover(&disk, options.size).await?;
     let view = storage.image().view().clone();

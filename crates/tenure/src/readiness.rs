@@ -1,15 +1,17 @@
-//! A restarted memory node's `/ready`, which is all that a rolling update or an eviction waits for before it stops the
-//! next. Only the pool can tell when that is safe, so a thread asks it, as `status` does.
+//! A memory node's `/ready`, which is all that a rolling update or an eviction waits for before it stops the next. Only
+//! the pool can tell when that is safe, so a thread asks it, as `status` does. S225: it asks after a start, and whenever
+//! nobody has used the node for a while. So a fault elsewhere makes no working node unready.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use tenure_control::inspect;
-use tenure_host::{now, sleep};
-use tenure_memory::Config;
+use tenure_host::{now, sleep, timeout};
+use tenure_memory::{Config, Standing};
 use tenure_pool::{Lane, Pool, PoolError, Wanted};
 use tenure_tls::{Tls, Trust};
 
@@ -19,46 +21,82 @@ use crate::flags::with_pool;
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// A look reads every seat, so it gets only a small share of the time.
 const PAUSE_FACTOR: u32 = 10;
+const DISUSE: Duration = Duration::from_secs(2);
+/// A node in disuse stays ready for this long while it asks.
+const GRACE: Duration = Duration::from_secs(2);
 
 pub fn hold_back(config: &Config, trust: Option<Trust>) -> Result<()> {
     let Config { listen, secrets, standing, .. } = config.clone();
-    let trust = trust.map(|trust| trust.listening_on(&listen));
+    let tls = Tls { trust: trust.map(|trust| trust.listening_on(&listen)), ..Tls::default() };
     standing.is_out_of_service.store(true, Relaxed);
     thread::Builder::new().name("readiness".into()).spawn(move || {
         standing.recovered.wait();
-        let tls = Tls { trust, ..Tls::default() };
-        while let Err(error) =
-            with_pool(tls.clone(), Wanted::Any, vec![listen.clone()], secrets.clone(), await_service)
-        {
-            // An empty disk cannot tell whether a pool misses it, so it waits until it has been given a place in one.
-            if !matches!(error.downcast_ref(), Some(PoolError::NotReady(_))) {
-                tracing::info!("/ready does not wait for the pool, which cannot be opened here: {error:#}");
-                break;
+        let (mut addresses, mut has_opened) = (vec![listen], false);
+        loop {
+            let (began, watched) = (Instant::now(), standing.clone());
+            let look = async move |pool: Pool| look(&pool, watched).await;
+            match with_pool(tls.clone(), Wanted::Any, addresses.clone(), secrets.clone(), look) {
+                Ok(members) => {
+                    (addresses, has_opened) = (members, true);
+                    standing.is_out_of_service.store(false, Relaxed);
+                    await_disuse(&standing, (began.elapsed() * PAUSE_FACTOR).clamp(DISUSE, 30 * DISUSE));
+                }
+                // An empty disk cannot tell whether a pool misses it, so it waits until it has been given a place in one.
+                Err(error) if has_opened || matches!(error.downcast_ref(), Some(PoolError::NotReady(_))) => {
+                    standing.is_out_of_service.store(true, Relaxed);
+                    thread::sleep(LEAST_PAUSE);
+                }
+                Err(error) => {
+                    tracing::info!(
+                        "/ready does not wait for the pool, which cannot be opened here: {error:#}"
+                    );
+                    return standing.is_out_of_service.store(false, Relaxed);
+                }
             }
-            thread::sleep(LEAST_PAUSE);
         }
-        standing.is_out_of_service.store(false, Relaxed);
     })?;
     Ok(())
 }
 
+/// Returns the members' addresses once the node may be ready, since its own may be the one that is cut off next.
+async fn look(pool: &Pool, standing: Arc<Standing>) -> Result<Vec<String>> {
+    let mut service = std::pin::pin!(await_service(pool));
+    if timeout(GRACE, &mut service).await.is_none() {
+        standing.is_out_of_service.store(true, Relaxed);
+        service.await;
+    }
+    Ok(pool.members().into_iter().filter_map(|member| Some(pool.address(member)?.to_string())).collect())
+}
+
+/// If it has not been used at all, after `longest`.
+fn await_disuse(standing: &Standing, longest: Duration) {
+    thread::sleep(LEAST_PAUSE);
+    let (mut bytes, mut due) = (standing.bytes_in.load(Relaxed), Instant::now() + longest);
+    while Instant::now() < due {
+        thread::sleep(DISUSE / 4);
+        if std::mem::replace(&mut bytes, standing.bytes_in.load(Relaxed)) != bytes {
+            due = Instant::now() + DISUSE;
+        }
+    }
+}
+
 /// Until the pool could spare any one memory node, or is seen to have no compute node whose clients a stop would harm.
-async fn await_service(pool: Pool) -> Result<()> {
+async fn await_service(pool: &Pool) {
     // Its own board alone shows no beats if it is the one that is cut off.
     let beats = async || {
         let keepers = pool.board_members();
         try_join_all(keepers.iter().map(|&keeper| pool.link(keeper, Lane::Control))).await.ok()?;
-        Some(inspect(&pool).await.ok()?.beats)
+        Some(inspect(pool).await.ok()?.beats)
     };
     loop {
         let began = now();
-        if tenure_partition::survey(&pool).await.is_whole() {
-            return Ok(());
+        if tenure_partition::survey(pool).await.is_whole() {
+            return;
         }
         let (pause, before) = (LEAST_PAUSE.max(began.elapsed() * PAUSE_FACTOR), beats().await);
         sleep(pause).await;
         if before.is_some() && beats().await == before {
-            return Ok(());
+            return;
         }
     }
 }

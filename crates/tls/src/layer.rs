@@ -253,6 +253,10 @@ impl Host for Layer {
         self.open.borrow().get(&socket).is_some_and(|open| open.session.is_wearing_out())
     }
 
+    fn has_been_read(&self, socket: SocketId) -> bool {
+        self.os.has_been_read(socket)
+    }
+
     fn acknowledge(&self, socket: SocketId) {
         self.os.acknowledge(socket);
     }

@@ -1,7 +1,8 @@
 //! S72. The sockets of connections that the front has closed, while their clients read the last replies.
 //!
 //! A request that meets a closed socket resets it. Its client may then drop the replies that it has not read, and send
-//! those requests again. So only the sending half is closed, and what comes is read and dropped.
+//! those requests again. So only the sending half is closed, and what comes is read and dropped. That ends early if the
+//! client is seen to have read them all, or one idle connection would keep a stopping process for seconds.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -14,6 +15,7 @@ use tenure_host::{Instant, Stream, hooks, next_turn, now, spawn, timeout};
 pub const LINGERING_QUIET: Duration = Duration::from_secs(3);
 /// For a client that goes on sending.
 const LONGEST: Duration = Duration::from_secs(30);
+const FIRST_LOOK: Duration = Duration::from_millis(100);
 const READ_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
@@ -38,10 +40,16 @@ impl Lingering {
 }
 
 async fn read_on(stream: &Stream, mut used_at: Instant) {
+    let mut look = FIRST_LOOK;
     loop {
         let readable = std::future::poll_fn(|context| stream.poll_readable(context));
-        if timeout(LINGERING_QUIET.saturating_sub(used_at.elapsed()), readable).await.is_none() {
-            return;
+        let left = LINGERING_QUIET.saturating_sub(used_at.elapsed());
+        if timeout(left.min(look), readable).await.is_none() {
+            if left <= look || stream.has_been_read() {
+                return;
+            }
+            look *= 4;
+            continue;
         }
         // Thousands may wait at once, so none keeps a buffer.
         match stream.try_read(&mut BytesMut::with_capacity(READ_BYTES)) {

@@ -110,3 +110,22 @@ fn one_turn_hears_of_every_ready_socket() {
     };
     block_on_layer(|os| slot.get_or_init(|| os).clone(), test).unwrap();
 }
+
+#[test]
+fn a_closed_connection_counts_as_read_only_once_its_client_has_read_all() {
+    let accepted = |address| {
+        let listener = TcpListener::bind(address).unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        (Socket::from(listener.accept().unwrap().0), Socket::from(client))
+    };
+    for read_bytes in [2, 3] {
+        let unix = Socket::pair(Domain::UNIX, Type::STREAM, None).unwrap();
+        for (mut server, mut client) in [accepted("127.0.0.1:0"), accepted("[::1]:0"), unix] {
+            server.write_all(b"+OK").unwrap();
+            io::Read::read_exact(&mut client, &mut [0; 3][..read_bytes]).unwrap();
+            server.shutdown(std::net::Shutdown::Write).unwrap();
+            poll(&mut [PollFd::new(&client, PollFlags::RDHUP)], None).unwrap();
+            assert_eq!(far_end::has_read_all(&server), Some(read_bytes == 3));
+        }
+    }
+}

@@ -2,9 +2,10 @@
 
 use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use tenure_host::monitoring::{Monitored, exposition};
 use tenure_verbs::wire::Request;
@@ -12,6 +13,7 @@ use tenure_verbs::wire::Request;
 use super::Node;
 use crate::storage::{COMMIT_MICROSECONDS, Meters};
 
+const TRAFFIC_GAP: Duration = Duration::from_millis(250);
 const STARTING: &str = "reading the journal";
 
 #[derive(Default)]
@@ -27,11 +29,22 @@ pub struct Standing {
     /// Set once the node answers verbs.
     pub recovered: OnceLock<()>,
     pub is_out_of_service: AtomicBool,
+    /// How many bytes it has received, as of a moment ago.
+    pub bytes_in: AtomicU64,
 }
 
 /// The node is missing until it has recovered.
 #[derive(Clone)]
 pub struct Subject(pub(super) Rc<OnceCell<Rc<Node>>>, pub(super) Arc<Standing>);
+
+impl Subject {
+    pub(super) async fn tell_of_traffic(self) {
+        loop {
+            tenure_host::sleep(TRAFFIC_GAP).await;
+            self.0.get().inspect(|node| self.1.bytes_in.store(node.traffic.bytes_in.get(), Relaxed));
+        }
+    }
+}
 
 impl Monitored for Subject {
     async fn metrics(&self) -> Result<String, &'static str> {

@@ -1,6 +1,7 @@
 //! `tenure compute`.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::io;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -155,21 +156,58 @@ fn reachable_address(listen: &str, members: &[String]) -> Result<String> {
     // At a boot, the route or the pool's names may not be there yet.
     let mut tries = 0_u64;
     loop {
-        for member in members {
-            // Connecting a datagram socket only picks a route; nothing is sent.
+        // Connecting a datagram socket only picks a route; nothing is sent.
+        let route = |member: &String| {
             let socket = UdpSocket::bind((wildcard.ip(), 0))?;
-            match socket.connect(member) {
-                Ok(()) => {
-                    return Ok(SocketAddr::new(socket.local_addr()?.ip().to_canonical(), wildcard.port())
-                        .to_string());
+            socket.connect(member).and_then(|()| Ok(socket.local_addr()?.ip().to_canonical()))
+        };
+        let routes = Vec::from_iter(members.iter().map(|member| (member.as_str(), route(member))));
+        match own_address(&routes) {
+            Ok(own) => {
+                if own.is_loopback() {
+                    tracing::warn!(
+                        "the whole pool is at loopback addresses, so clients are sent to {own}; for other machines' give --advertise"
+                    );
                 }
-                Err(error) if tries.is_multiple_of(TRIES_PER_WARNING) => {
-                    tracing::warn!(member, %error, "waiting for the pool: no route yet tells this node's address");
-                }
-                Err(_) => {}
+                return Ok(SocketAddr::new(own, wildcard.port()).to_string());
             }
+            Err((member, error)) if tries.is_multiple_of(TRIES_PER_WARNING) => {
+                tracing::warn!(member, %error, "waiting for the pool: no route yet tells this node's address");
+            }
+            Err(_) => {}
         }
         tries += 1;
         thread::sleep(RETRY);
+    }
+}
+
+/// A machine's own name often leads to loopback. So that counts only if the pool can be nowhere else, or was written so.
+fn own_address<'a>(routes: &'a [(&'a str, io::Result<IpAddr>)]) -> Result<IpAddr, (&'a str, &'a io::Error)> {
+    let known = || routes.iter().filter_map(|(member, route)| Some((*member, *route.as_ref().ok()?)));
+    let unknown = routes.iter().find_map(|(member, route)| Some((*member, route.as_ref().err()?)));
+    let is_meant = |member: &str| member.parse::<SocketAddr>().is_ok() || member.starts_with("localhost:");
+    let found = known()
+        .find(|(_, own)| !own.is_loopback())
+        .or_else(|| known().find(|(it, _)| unknown.is_none() || is_meant(it)));
+    found.map(|(_, own)| own).ok_or_else(|| unknown.expect("a pool has a member"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loopback_is_advertised_only_if_no_member_can_be_elsewhere() {
+        let choose = |routes: &[(&str, &str)]| {
+            let routes = Vec::from_iter(
+                routes.iter().map(|&(member, own)| (member, own.parse().map_err(io::Error::other))),
+            );
+            own_address(&routes).ok().map(|own| own.to_string())
+        };
+        let own_name = ("ash:1", "127.0.0.1");
+        assert_eq!(choose(&[own_name, ("oak:1", "none"), ("elm:1", "10.0.0.1")]).unwrap(), "10.0.0.1");
+        assert_eq!(choose(&[own_name, ("elm:1", "none")]), None);
+        assert_eq!(choose(&[own_name, own_name]).unwrap(), "127.0.0.1");
+        assert_eq!(choose(&[("elm:1", "none"), ("127.0.0.1:1", "127.0.0.1")]).unwrap(), "127.0.0.1");
     }
 }

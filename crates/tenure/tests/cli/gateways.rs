@@ -1,8 +1,11 @@
 //! A gateway with TLS on either side, and as `deploy/` starts it.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use rustix::process::Signal;
 use tempfile::TempDir;
@@ -160,4 +163,42 @@ fn the_sidecar_and_the_unit_serve_pass_their_probes_and_stop() {
         gateway.signal(Signal::TERM);
         assert!(gateway.wait().success());
     }
+}
+
+/// S224, as the socket unit runs it. S145: a write whose client gave up in the queue is not run.
+#[test]
+fn with_a_listener_from_its_manager_it_restarts_without_refusing_anyone() {
+    const SOCKET_UNIT: &str = include_str!("../../../../deploy/systemd/tenure-gateway.socket");
+    let ports = Vec::from_iter(SOCKET_UNIT.lines().filter_map(|line| line.strip_prefix("ListenStream=")));
+    assert!(UNIT.contains(&format!("--listen {} ", ports.join(","))));
+
+    let (directory, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (mut fleet, address) = (fleet(directory.path()), listener.local_addr().unwrap());
+    let seed = fleet.compute_addresses()[0];
+    let start = || {
+        Tenure::start_with("", |command| {
+            *command = Command::new("sh");
+            let script = format!(
+                "LISTEN_PID=$$ LISTEN_FDS=1 exec \"$0\" gateway --listen {address} --cluster {seed} 3<&0"
+            );
+            command
+                .args(["-c", &script, BINARY])
+                .stdin(OwnedFd::from(listener.try_clone().unwrap()))
+                .stderr(Stdio::null());
+        })
+    };
+    let mut gateway = start();
+    assert_eq!(Client::connect(address).unwrap().call(&["INCR", "trips"]).unwrap(), Reply::Integer(1));
+    gateway.signal(Signal::TERM);
+    assert!(gateway.wait().success());
+
+    TcpStream::connect(address).unwrap().write_all(b"SET trips 100\r\n").unwrap();
+    let mut waiting = Client::connect_with(
+        address,
+        &ClientOptions { timeout: Duration::from_secs(60), ..Default::default() },
+    )
+    .unwrap();
+    let _successor = start();
+    assert_eq!(waiting.call(&["GET", "trips"]).unwrap(), Reply::Bulk("1".into()));
+    assert_eq!(waiting.call(&["INCR", "trips"]).unwrap(), Reply::Integer(2));
 }

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use serde_json::Value;
 use tempfile::TempDir;
-use tenure_fleet::Reply;
+use tenure_fleet::{Config, Fleet, NodeId, Reply};
 use tenure_tls::testing::Authority;
 
-use crate::support::{Tenure, call, eventually, file, memory_line, port, succeeds, write_keys};
+use crate::support::{BINARY, Tenure, call, eventually, file, memory_line, port, succeeds, write_keys};
 
 fn is_ready(address: SocketAddr) -> io::Result<bool> {
     let (mut stream, mut response) = (TcpStream::connect(address)?, String::new());
@@ -81,6 +81,34 @@ fn a_restarted_memory_node_is_ready_only_once_the_pool_can_spare_another() {
     drop((node, others));
     let _node = start_third(elsewhere);
     assert_stays_unready(probe);
+}
+
+/// S225.
+#[test]
+fn a_memory_node_that_no_compute_node_can_use_is_not_ready_and_the_others_are() {
+    let (directory, probes) = (TempDir::new().unwrap(), [(); 3].map(|()| port()));
+    let config = Config { compute_nodes: 1, cuttable_links: true, ..Config::new(BINARY, directory.path()) };
+    let mut fleet = Fleet::start(config).unwrap();
+    let seed = fleet.compute_addresses()[0];
+    write_keys(seed, "kept");
+    let _nodes = [0, 1, 2].map(|member| {
+        let (id, probe) = (NodeId::Memory(member), probes[member].address);
+        let (address, disk) = (fleet.address(id).unwrap(), directory.path().join(format!("memory-{member}")));
+        fleet.kill(id).unwrap();
+        let node = Tenure::start(&format!(
+            "memory --listen {address} --dir {} --size 128MiB --allow-volatile --metrics-listen {probe}",
+            disk.display()
+        ));
+        await_readiness(probe);
+        node
+    });
+
+    fleet.cut(NodeId::Memory(0)).unwrap();
+    eventually("the node to be unready", || is_ready(probes[0].address).ok().filter(|is_ready| !is_ready));
+    assert_stays_unready(probes[0].address);
+    assert!(probes[1..].iter().all(|probe| is_ready(probe.address).unwrap()));
+    fleet.heal(NodeId::Memory(0)).unwrap();
+    await_readiness(probes[0].address);
 }
 
 #[test]
