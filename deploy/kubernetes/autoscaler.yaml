@@ -4,14 +4,14 @@ kind: HorizontalPodAutoscaler
 metadata: {name: tenure-compute}
 spec:
   scaleTargetRef: {apiVersion: apps/v1, kind: Deployment, name: tenure-compute}
-  minReplicas: 2
+  minReplicas: 3  # One for each zone.
   maxReplicas: 96
   metrics:
-    # Not CPU use, which is high at any load. ../monitoring/prometheus-adapter.yaml provides this.
+    # Each pod gives its share, so this runs their sum. ../monitoring/prometheus-adapter.yaml provides it.
     - type: Pods
       pods:
-        metric: {name: tenure_worker_busy_share}
-        target: {type: AverageValue, averageValue: 550m}  # About 70% of capacity.
+        metric: {name: tenure_nodes_needed}
+        target: {type: AverageValue, averageValue: "1"}
   behavior:
     scaleUp:
       stabilizationWindowSeconds: 0

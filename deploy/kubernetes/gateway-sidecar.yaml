@@ -2,6 +2,8 @@
 #   kubectl patch deployment YOURS --patch-file gateway-sidecar.yaml
 spec:
   template:
+    # So that ../monitoring/ finds it.
+    metadata: {labels: {tenure-gateway: "true"}}
     spec:
       volumes:
         # Neither the cluster's secret nor a node's key.

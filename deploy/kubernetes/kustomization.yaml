@@ -16,6 +16,8 @@ configMapGenerator:
       - TENURE_PASSWORD_FILE=/etc/tenure/password
       - TENURE_ADMIN_PASSWORD_FILE=/etc/tenure/admin-password
       - TENURE_LOG_FORMAT=json
+      # For users, add users.acl to the secret, and to the items of each sidecar, with its --acl-file.
+      # - TENURE_ACL_FILE=/etc/tenure/users.acl
       # To do without TLS, put TENURE_NO_TLS=true in place of these four.
       - TENURE_TLS_CERT=/etc/tenure/node.pem
       - TENURE_TLS_KEY=/etc/tenure/node.key

@@ -70,19 +70,40 @@ groups:
           summary: Crashes have stranded space, and a little more will make writes costlier.
           description: Restart the memory nodes in turn.
       - alert: TenureWorkerSaturated
-        expr: rate(tenure_worker_busy_seconds_total[2m]) > 0.75
+        expr: rate(tenure_worker_busy_seconds_total[2m]) > 0.75 unless on (job, instance) tenure_routes_age_ms
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: A worker is near its capacity.
-          description: Add compute nodes. If only one is busy, look at `tenure top` for a hot key.
+          description: Add compute nodes. If only one is busy, run `tenure costs`.
+      - alert: TenureTooFewNodes
+        expr: sum by (job, namespace) (tenure_nodes_needed) > 1.1 * count by (job, namespace) (tenure_nodes_needed)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The load needs more compute nodes than are running.
+          description: The scaler has failed, or has reached its limit. If the load is unexpected, run `tenure costs`.
+      - alert: TenureGatewaySaturated
+        expr: rate(tenure_worker_busy_seconds_total[2m]) > 0.75 and on (job, instance) tenure_routes_age_ms
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway is near its capacity.
+          description: It has one thread. Share its clients among more gateways.
+      - alert: TenureGatewayCutOff
+        expr: tenure_routes_age_ms > 10000
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A gateway reaches no compute node.
+          description: Its log says why.
       - alert: TenureRequestsSlow
         expr: histogram_quantile(0.99, sum by (job, namespace, command, le) (rate(tenure_command_duration_seconds_bucket{command=~"get|set"}[2m]))) > 0.032
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: One {{ $labels.command }} in a hundred takes over 32 ms.
-          description: Look at SLOWLOG, at how busy the workers are, and at the commit times of the memory nodes.
+          description: Run `tenure costs`. Look at how busy the workers are, and at the commit times of the memory nodes.
       - alert: TenureDiskTooSlow
         expr: rate(tenure_memory_journal_stalls_total[2m]) > 0
         for: 5m

@@ -1,7 +1,7 @@
-# Values for the prometheus-adapter chart, which give the autoscaler its metric. Scrape every 10 s or more often.
+# Values for the prometheus-adapter chart, which give the autoscaler its metric.
 rules:
   custom:
-    - seriesQuery: tenure_worker_busy_seconds_total{namespace!="",pod!=""}
+    - seriesQuery: tenure_nodes_needed{namespace!="",pod!=""}
       resources: {overrides: {namespace: {resource: namespace}, pod: {resource: pod}}}
-      name: {as: tenure_worker_busy_share}
-      metricsQuery: avg by (<<.GroupBy>>) (rate(<<.Series>>{<<.LabelMatchers>>}[30s]))
+      name: {as: tenure_nodes_needed}
+      metricsQuery: max by (<<.GroupBy>>) (<<.Series>>{<<.LabelMatchers>>})

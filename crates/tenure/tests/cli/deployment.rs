@@ -1,6 +1,7 @@
 //! The files in `deploy/`, as far as they can be tried without Kubernetes or systemd.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::process::Command;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -8,7 +9,7 @@ use tempfile::TempDir;
 use tenure_compute::LONGEST_LEAVE;
 use tenure_fleet::{Client, Port};
 
-use crate::support::{Tenure, check_keys, eventually, fails, file, port, succeeds, write_keys};
+use crate::support::{Tenure, check_keys, eventually, fails, file, memory_line, port, succeeds, write_keys};
 
 const COMPUTE_POD: &str = include_str!("../../../../deploy/kubernetes/compute.yaml");
 const MEMORY_POD: &str = include_str!("../../../../deploy/kubernetes/memory.yaml");
@@ -87,4 +88,83 @@ fn a_node_on_a_wildcard_waits_for_a_way_to_its_pool() {
         assert!(node.wait().success());
     }
     fails(&line(&format!("[::1]:{}", memory.address.port())), "listen on [::]");
+}
+
+/// Runs a script of `deploy/`, with these shell scripts standing in for programs. Returns what it printed, if it succeeded.
+fn run_with(script: &str, programs: &[(&str, &str)], settings: &str) -> Option<String> {
+    let directory = TempDir::new().unwrap();
+    let programs = programs.iter().map(|(name, body)| file(&directory, name, &format!("#!/bin/sh\n{body}")));
+    // Copies are run, since another test's child may still have these open for writing.
+    let (programs, bin) = (Vec::from_iter(programs).join(" "), directory.path().join("bin"));
+    let (bin, deploy) = (bin.display(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy"));
+    let line = format!(
+        "install -D -t {bin} {programs}; PATH={bin}:$PATH; set -a\n{settings}\nexec {deploy}/{script}"
+    );
+    let output = Command::new("sh").args(["-ec", &line]).output().unwrap();
+    output.status.success().then(|| String::from_utf8(output.stdout).unwrap().trim().to_owned())
+}
+
+#[test]
+fn a_machine_runs_its_node_when_the_clock_or_the_load_calls_for_it() {
+    let decide = |number: &str, time: &str, needed: &str, more: &str| {
+        let series = Vec::from_iter(needed.split_whitespace().map(|it| format!(r#"{{"value":[1,"{it}"]}}"#)));
+        let curl = format!(r#"echo '{{"data":{{"result":[{}]}}}}'"#, series.join(","));
+        let programs = [("systemctl", "echo $2"), ("date", &format!("echo {time}")), ("curl", &curl)];
+        let settings =
+            format!("{}SCALE_NUMBER={number}\n{more}", include_str!("../../../../deploy/systemd/scale.env"));
+        run_with("systemd/tenure-scale.sh", &programs, &settings).unwrap_or("neither".into())
+    };
+    for (number, time, needed, more, expected) in [
+        ("3", "09:08", "", "", "start"),
+        ("4", "17:44", "3", "", "stop"),
+        ("4", "17:44", "4", "", "start"),
+        ("6", "17:45", "", "", "start"),
+        ("7", "18:00", "6", "", "stop"),
+        ("7", "18:00", "12", "", "start"),
+        ("6", "22:00", "1", "", "stop"),
+        ("6", "00:59", "1", "SCALE_PEAK_UNTIL=1:00", "start"),
+        ("4", "12:00", "", "", "neither"),
+        ("4", "12:00", "1 2", "", "neither"),
+        ("", "12:00", "1", "", "neither"),
+        ("4", "12:00", "1", "SCALE_PEAK_FROM=6pm", "neither"),
+    ] {
+        assert_eq!(
+            decide(number, time, needed, more),
+            expected,
+            "machine {number} at {time} of {needed:?} {more}"
+        );
+    }
+}
+
+#[test]
+fn the_jobs_make_a_pool_with_its_pods_zones_and_leave_the_standing_order() {
+    const JOB: &str = include_str!("../../../../deploy/kubernetes/init.yaml");
+    let zones = |label_of_node: &str| {
+        let kubectl = format!(
+            "case $1-$2 in get-configmap) echo m-0.m:1,m-1.m:1,m-2.m:1;; get-pod) echo $3;; get-node) {label_of_node};; create-*) echo $5;; esac"
+        );
+        run_with("kubernetes/name-zones.sh", &[("kubectl", &kubectl)], "").unwrap()
+    };
+    assert_eq!(zones("[ $3 = m-1 ] || echo zone-$3"), "TENURE_ZONES=");
+    let setting = zones("echo zone-$3");
+    assert_eq!(setting, "TENURE_ZONES=zone-m-0,zone-m-1,zone-m-2");
+
+    let (directory, ports) = (TempDir::new().unwrap(), [(); 3].map(|()| port()));
+    let addresses = ports.each_ref().map(|port| port.address);
+    let _nodes = addresses.map(|it| Tenure::start(&memory_line(it, &directory.path().join(it.to_string()))));
+    let pool = format!("--pool {}", addresses.map(|it| it.to_string()).join(","));
+    let listen = port();
+    let _compute = Tenure::start(&format!("compute --listen {} {pool}", listen.address));
+    let lines = JOB.lines().filter_map(|line| line.trim().strip_prefix("args: ["));
+    // Either Job may start first.
+    let jobs = Vec::from_iter(lines.rev().map(|line| {
+        let line = format!("{} {pool}", line.replace([',', ']'], ""));
+        Tenure::start_with(&line, |job| _ = job.envs(setting.split_once('=')))
+    }));
+    jobs.into_iter().for_each(|mut job| assert!(job.wait().success()));
+    let status = succeeds(&format!("status --json {pool}"));
+    assert!(
+        status.contains(r#""zones_are_named": true"#) && status.contains(r#""repair_after_seconds": 600"#),
+        "{status}"
+    );
 }

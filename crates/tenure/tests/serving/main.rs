@@ -7,6 +7,7 @@ mod brief_reads;
 mod closing;
 mod cold_scripts;
 mod costly;
+mod costs;
 mod cut_off;
 mod earlier_fronts;
 mod exporters;

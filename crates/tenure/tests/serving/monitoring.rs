@@ -3,7 +3,7 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
 use tempfile::TempDir;
-use tenure_fleet::{Config, Fleet, Port};
+use tenure_fleet::{Config, Fleet, Gateway, Port};
 
 use crate::support::*;
 
@@ -58,6 +58,18 @@ fn each_request_is_counted_once_under_its_command() {
     assert!(samples["tenure_worker_busy_seconds_total{worker=\"0\"}"] > 0.0);
 }
 
+/// S222.
+#[test]
+fn the_nodes_needed_follow_the_time_for_which_a_node_is_busy() {
+    let (cluster, port) = monitored_node();
+    let (mut wire, needed) = (cluster.connect(0), || samples(port.address)["tenure_nodes_needed"]);
+    eventually("a saturated node asks for another", || {
+        wire.pipeline(&["EVAL for\ti=1,1e6\tdo\tend 0"; 50]).unwrap();
+        needed() > 1.0
+    });
+    eventually("an idle node is too many", || needed() < 0.5);
+}
+
 #[test]
 fn live_bytes_follow_the_data_and_not_its_history() {
     const KEYS: usize = 2000;
@@ -80,28 +92,33 @@ fn the_dashboard_the_alerts_and_the_autoscaler_name_real_metrics() {
     const DASHBOARD: &str = include_str!("../../../../deploy/monitoring/dashboard.json");
     const ALERTS: &str = include_str!("../../../../deploy/monitoring/alerts.yaml");
     const ADAPTER: &str = include_str!("../../../../deploy/monitoring/prometheus-adapter.yaml");
+    const RULE: &str = include_str!("../../../../deploy/monitoring/scaling.yaml");
+    const KEDA: &str = include_str!("../../../../deploy/keda/scaled-object.yaml");
     const AUTOSCALER: &str = include_str!("../../../../deploy/kubernetes/autoscaler.yaml");
     let names = |text: &'static str| {
         let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
         words.filter(|word| word.starts_with("tenure_"))
     };
-    let ([compute, memory], directory) =
-        ([(); 2].map(|()| Port::reserve(0).unwrap()), TempDir::new().unwrap());
+    let ([compute, memory, gateway], directory) =
+        ([(); 3].map(|()| Port::reserve(0).unwrap()), TempDir::new().unwrap());
     let mut config = Config::new(env!("CARGO_BIN_EXE_tenure"), directory.path());
     (config.compute_nodes, config.memory_nodes) = (1, 1);
     config.compute_flags = vec![format!("--metrics-listen={}", compute.address)];
     config.memory_flags = vec![format!("--metrics-listen={}", memory.address)];
     let mut fleet = Fleet::start(config).unwrap();
     Wire::connect(fleet.compute_addresses()[0]).call("GET k");
-    let series = samples(compute.address).into_keys().chain(samples(memory.address).into_keys());
+    let flag = format!("--metrics-listen={}", gateway.address);
+    let _gateway =
+        Gateway::start(&mut fleet, Port::reserve(0).unwrap(), &[&flag], &Default::default()).unwrap();
+    let series = [compute, memory, gateway].into_iter().flat_map(|port| samples(port.address).into_keys());
     let real: BTreeSet<String> = series.map(|series| series.split('{').next().unwrap().to_owned()).collect();
 
     serde_json::from_str::<serde_json::Value>(DASHBOARD).unwrap();
     let [scaled_on] = names(AUTOSCALER).collect::<Vec<_>>()[..] else { panic!("expected one metric") };
     assert!(ADAPTER.contains(&format!("{{as: {scaled_on}}}")));
-    for text in [DASHBOARD, ALERTS, ADAPTER] {
-        assert!(names(text).count() > 1);
-        names(text).for_each(|name| assert!(real.contains(name) || name == scaled_on, "no node has {name}"));
+    for text in [DASHBOARD, ALERTS, ADAPTER, AUTOSCALER, RULE, KEDA] {
+        assert!(names(text).count() > 0);
+        names(text).for_each(|name| assert!(real.contains(name), "no node has {name}"));
     }
 }
 
