@@ -56,3 +56,31 @@ reads about 55% to 65%, probably because some calls that it leaves out cannot be
 So the autoscaler aims for 55%, and not the 65% that we first wrote. A run on a quiet machine should check that figure.
 
 Time outside socket calls, with no further rule, rose evenly too. But it ended near 60% for pipelined clients and 33% for the others, so no one target fits both.
+
+## Set against saturation, step by step
+
+The aim was a signal within ten points of the share of capacity in use. It is **not met**, and the signal is unchanged.
+
+One worker with 64 or 128 partitions, at 1df2b16e with [`work-of-each-turn.patch`](../experiments/work-of-each-turn.patch), in the dev profile. Each step of 1.4 s lay between two saturated ones, whose mean is its capacity.
+The load average was 140 on 32 cores, and neighbouring saturated steps differed by up to 30%. One run.
+
+| Percent of capacity in use | | | | | Saturated |
+|---|---|---|---|---|---|
+| **Multiplexed, 3 members** | **5** | **24** | **55** | **78** | **100** |
+| The signal | 28 | 59 | 81 | 70 | 86 to 93 |
+| Fullest turns | 18 | 54 | 87 | 70 | 89 to 92 |
+| **Multiplexed, 72 members** | **5** | **26** | **56** | **75** | **100** |
+| The signal | 35 | 55 | 73 | 78 | 80 to 84 |
+| Fullest turns | 4 | 32 | 48 | 72 | 73 to 75 |
+| **Pooled, 3 members** | **5** | **28** | **56** | **88** | **100** |
+| The signal | 18 | 38 | 59 | 86 | 84 to 87 |
+| Fullest turns | 5 | 34 | 55 | 94 | |
+
+So for multiplexed clients 55% means a quarter of capacity, and not the 70% above. That errs towards too many nodes. Since [members share connections](sharing-links.md), it hardly depends on the pool.
+
+**The wrong guess was that batches save only system calls.** Outside them a request took 33 µs at 1.5% of capacity, 8.3 at 15%, 3.6 at 45% and 2.3 when saturated. So no rule for leaving calls out can be right.
+
+**Fullest turns** counts each turn's work `w`: its jobs, its answered verbs and its thousands of bytes. The price of a unit is Σw²T / Σw³ over turns of length T, which is about what the fullest turns paid. The signal is that price times the work in a second.
+It needs no constant for the machine. It was the best of five sets of weights and three powers on these same traces, and still errs by 32 points in one row, and reads a saturated worker low in another. Scripts and long values were not tried. So it was not built.
+
+Neither measure rises past saturation. That needs the length of the queue, which is in the sockets and the front's buffers.

@@ -9,4 +9,4 @@ A memory node serves on one thread, and nine large machines would each need seve
 | **Independent members in one process, named by a range of ports or by their host** | Chosen. Hosts already kept copies apart, so no rule changed. |
 
 A machine is still drained and declared lost a member at a time, since each change may move only one seat of a partition. The command does that, and checks a drain's room for all of them first.
-Its members' frames a second have not been measured.
+Its members now [share each worker's connections](sharing-links.md).
