@@ -30,6 +30,10 @@ class Usage(Counter[str]):
         """A second, for one host."""
         return self.ratio(patterns, ["elapsed"]) * 1000
 
+    def busiest(self, devices: str, figure: str) -> str:
+        """One, since a device that lies on another counts the same work again."""
+        return max(matching(self, f"{devices}.{figure}"), key=self.__getitem__, default="").rpartition(".")[0]
+
     def ratio(self, top: Iterable[str], bottom: Iterable[str]) -> float:
         return self.of(*top) / max(self.of(*bottom), 1)
 

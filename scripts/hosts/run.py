@@ -31,7 +31,7 @@ from valkey_nodes import Valkey
 
 KEYS_FOR_A_REQUEST_A_SECOND = 200
 # For all generators together. A closed loop's requests gather at the slowest node, which must answer them in seconds.
-SWEEP_WINDOW = 60_000
+SWEEP_WINDOW = 120_000
 # Two, to tell a stall of one core from one of the machine.
 SLEEPERS = 2
 

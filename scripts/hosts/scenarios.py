@@ -140,6 +140,12 @@ def double(size: Size) -> Scenario:
     return Scenario(half, 60, events, ["--rate", str(size.rate)])
 
 
+def shrink(size: Size) -> Scenario:
+    """An evening's end, with no fault before it."""
+    events = [Event(0, "quiet"), Event(8, "leave", list(range(size.quarter(), size.nodes))), Event(38, "quiet")]
+    return Scenario(size.nodes, 45, events, ["--rate", str(size.rate // 4)])
+
+
 def kills(size: Size) -> Scenario:
     *killed, frozen = size.victims(4)
     events = [Event(5 + 5 * turn, "kill", [node]) for turn, node in enumerate(killed)]
@@ -153,5 +159,5 @@ def destroy(size: Size) -> Scenario:
 
 
 SCENARIOS: dict[str, Callable[[Size], Scenario]] = {
-    scenario.__name__: scenario for scenario in (evening, outage, steady, saturate, double, kills, destroy)
+    scenario.__name__: scenario for scenario in (evening, outage, steady, saturate, double, shrink, kills, destroy)
 }

@@ -8,6 +8,7 @@ from phases import Phase, Run
 from records import Host, Usage, usage
 
 NODES = ("compute-*", "memory", "valkey-*")
+GENERATORS = ("tenure*",)
 INSTRUMENTS = ("usage", "sleeper-*", "bare")
 STALLS_MS = (2, 5, 10, 20, 60, 200)
 SLOWEST = 5
@@ -40,7 +41,7 @@ def finishes(phases: list[Phase]) -> Iterator[list[str]]:
 
 MACHINE = (
     "nodes' own", "their kernel", "others", "instruments", "stolen", "idle", "queued", "disk busy", "disk MB/s",
-    "k segments/s", "resent/s", "ping ms", "k requests/s", "moves/s",
+    "k packets/s", "link MB/s", "resent/s", "ping ms", "k requests/s", "moves/s",
 )  # fmt: skip
 
 
@@ -50,17 +51,17 @@ def machine(used: Usage) -> list[str]:
     def cores(names: Iterable[str], *kinds: str) -> float:
         return used.rate(*(f"{name}.{kind}" for name in names for kind in kinds)) / 1000
 
-    ours = (*NODES, "tenure*")
+    ours = NODES if cores(NODES, "user") else GENERATORS
     own, kernel, instruments = cores(ours, "user"), cores(ours, "system"), cores(INSTRUMENTS, "user", "system")
     others = used.rate("user", "system", "interrupts") / 1000 - own - kernel - instruments
     idle, stolen = used.rate("idle", "iowait") / 1000, used.rate("stolen") / 1000
-    busiest = max(used, key=lambda name: used[name] if name.endswith(".kb_written") else -1, default="")
-    disk = busiest.rpartition(".")[0]
+    disk, link = used.busiest("disk.*", "kb_written"), used.busiest("link.[!l]*", "packets")
     return [
         *(f"{share:.2f}" for share in (own, kernel, others, instruments, stolen, idle, cores(ours, "queued"))),
         f"{used.rate(f'{disk}.busy') / 1000:.0%}",
         f"{used.rate(f'{disk}.kb_written', f'{disk}.kb_read') / 1000:.1f}",
-        f"{used.rate('segments_in', 'segments_out') / 1000:.1f}",
+        f"{used.rate(f'{link}.packets') / 1000:.1f}",
+        f"{used.rate(f'{link}.kb_in', f'{link}.kb_out') / 1000:.1f}",
         f"{used.rate('resent'):.0f}",
         f"{used.ratio(['round_trip'], ['pings']):.1f}",
         f"{used.rate('*.commands_processed') / 1000:.1f}",

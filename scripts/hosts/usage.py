@@ -38,8 +38,6 @@ def machine_totals() -> Iterator[Total]:
     for column, (state, ticks) in enumerate(zip(states, Path("/proc/stat").read_text().split()[1:])):
         yield state, column, int(ticks) * TICK
     for name, file, group, field in (
-        ("segments_out", "snmp", "Tcp:", "OutSegs"),
-        ("segments_in", "snmp", "Tcp:", "InSegs"),
         ("resent", "snmp", "Tcp:", "RetransSegs"),
         ("timeouts", "netstat", "TcpExt:", "TCPTimeouts"),
         ("datagrams_dropped", "snmp", "Udp:", "RcvbufErrors"),
@@ -60,8 +58,7 @@ def machine_totals() -> Iterator[Total]:
         yield f"disk.{disk.name}.busy", None, int(counts[9])
 
 
-def process_totals(nodes: dict[str, int]) -> Iterator[Total]:
-    names = {pid: node for node, pid in nodes.items()}
+def process_totals(names: dict[int, str]) -> Iterator[Total]:
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(FileNotFoundError, ProcessLookupError):
             pid = int(process.name)
@@ -84,11 +81,15 @@ def metrics(address: str) -> dict[str, float]:
 
 def record(directory: Path, reference: str, pages: list[str]) -> None:
     before: dict[tuple[str, object], float] = {}
+    # A node keeps its name while it ends, or its whole life would be counted again under another.
+    names: dict[int, str] = {}
     clock = bare.Clock(reference, PATIENCE)
     while True:
         sleep_until(int(time.time()) + 1)
         now, nodes = time.time(), running(directory)
-        totals = [("elapsed", None, round(time.monotonic() * 1000)), *machine_totals(), *process_totals(nodes)]
+        names = {pid: node for pid, node in names.items() if Path(f"/proc/{pid}").exists()}
+        names |= {pid: node for node, pid in nodes.items()}
+        totals = [("elapsed", None, round(time.monotonic() * 1000)), *machine_totals(), *process_totals(names)]
         line = Counter[str]()
         for node, address in (page.split("=") for page in pages):
             for name, value in metrics(address).items() if node in nodes else ():
