@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
-from math import inf
+from math import ceil, inf
 from statistics import median
 from typing import Any
 
@@ -24,7 +24,7 @@ class Phase:
     finished: list[tuple[float, Host]]
 
     def when(self, share: float) -> float:
-        return self.finished[round(share * (len(self.finished) - 1))][0]
+        return self.finished[ceil(share * len(self.finished)) - 1][0]
 
 
 @dataclass(frozen=True)

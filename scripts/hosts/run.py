@@ -32,6 +32,8 @@ from valkey_nodes import Valkey
 KEYS_FOR_A_REQUEST_A_SECOND = 200
 # For all generators together. A closed loop's requests gather at the slowest node, which must answer them in seconds.
 SWEEP_WINDOW = 120_000
+# On a starved host, a generator has taken over five seconds to get ready.
+GENERATORS_LEAD = 12
 # Two, to tell a stall of one core from one of the machine.
 SLEEPERS = 2
 
@@ -217,8 +219,8 @@ class Part:
 
         sleep_until(options.at - options.lead)
         self.system.resize(scenario.nodes)
-        # A generator opens its connections as it starts, so it waits for most of the resizing.
-        sleep_until(options.at - min(options.lead, 5))
+        # A generator opens its connections as it starts, so it waits for some of the resizing.
+        sleep_until(options.at - min(options.lead, GENERATORS_LEAD))
         flags = ["--skip-load", "--read-back-written", "--start-at", str(options.at), *scenario.bench_flags()]
         with ThreadPoolExecutor(len(scenario.events) + 2) as threads:
             work = [threads.submit(carry_out, event) for event in scenario.events]

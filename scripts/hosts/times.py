@@ -11,7 +11,7 @@ NODES = ("compute-*", "memory", "valkey-*")
 GENERATORS = ("tenure*",)
 INSTRUMENTS = ("usage", "sleeper-*", "bare")
 STALLS_MS = (2, 5, 10, 20, 60, 200)
-SLOWEST = 5
+SLOWEST = 10
 
 
 def print_table(rows: Iterable[Iterable[str]]) -> None:
@@ -55,7 +55,7 @@ def machine(used: Usage) -> list[str]:
     own, kernel, instruments = cores(ours, "user"), cores(ours, "system"), cores(INSTRUMENTS, "user", "system")
     others = used.rate("user", "system", "interrupts") / 1000 - own - kernel - instruments
     idle, stolen = used.rate("idle", "iowait") / 1000, used.rate("stolen") / 1000
-    disk, link = used.busiest("disk.*", "kb_written"), used.busiest("link.[!l]*", "packets")
+    disk, link = used.busiest("disk.*", "kb_written"), used.busiest("link.[!l]*", "kb_in")
     return [
         *(f"{share:.2f}" for share in (own, kernel, others, instruments, stolen, idle, cores(ours, "queued"))),
         f"{used.rate(f'{disk}.busy') / 1000:.0%}",
@@ -97,7 +97,7 @@ def last_ones(phases: list[Phase]) -> Iterator[list[str]]:
     yield ["phase", "machine", "after s", "sum ms", *MACHINE]
     for phase in phases:
         end = phase.start + max((time for time, _ in phase.finished if time < inf), default=1)
-        for time, host in (phase.finished[len(phase.finished) // 2], *phase.finished[-2:]):
+        for time, host in dict.fromkeys((phase.finished[len(phase.finished) // 2], *phase.finished[-2:])):
             speed = host.facts("probe")["core"]["sum_ms"]
             yield [phase.name, host.name, f"{time:.2f}", f"{speed:.0f}", *machine(usage([host], phase.start, end))]
 
@@ -131,11 +131,12 @@ def slowest_nodes(run: Run) -> Iterator[list[str]]:
 
     nodes = [node for node in range(len(run.facts["addresses"])) if total(node, "answered")]
     waits = sorted((total(node, "waited_ms") / total(node, "answered"), node) for node in nodes)
-    yield [f"node at {first} s", "mean wait ms", "sum ms", *MACHINE]
-    for wait, node in (waits[0], waits[len(waits) // 2], *waits[-SLOWEST:]):
+    yield [f"node at {first} s", "mean wait ms", "partitions", "relays", "sum ms", *MACHINE]
+    for wait, node in sorted({waits[0], waits[len(waits) // 2], *waits[-SLOWEST:]}):
         host = run.host_of(node)
         used = usage([host], run.facts["start"] + first, run.facts["start"] + end)
-        yield [host.name, f"{wait:.1f}", f"{host.facts('probe')['core']['sum_ms']:.0f}", *machine(used)]
+        held = (f"{used.rate(f'compute-{node}.{name}'):.0f}" for name in ("partitions", "relayed_slots"))
+        yield [host.name, f"{wait:.1f}", *held, f"{host.facts('probe')['core']['sum_ms']:.0f}", *machine(used)]
 
 
 def stalls(run: Run) -> Iterator[list[str]]:
