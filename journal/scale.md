@@ -4,8 +4,8 @@
 
 Our first eight requests for machines were refused, so the work began on one shared machine, which could show wrong
 answers and wasted work but not speed. Then a request for four machines was granted, and that cluster could be grown.
-We had it for an hour. Later we had three more clusters, all with one copy, and then two more with [two copies](#two-copies). `docs/scale.md` has the last
-figures; this is how they came about. Every comparison is of single runs.
+We had it for an hour. Later we had three more clusters, all with one copy, and then two more with [two copies](#two-copies). [Their last
+figures](figures-at-scale.md) have a page; this is how they came about. Every comparison is of single runs.
 
 ## Joiners cleaned a pool that was not full
 
