@@ -24,7 +24,7 @@ A minimal store that is not in this repository has the same wire traffic: two co
 | **Tenure, with all three changes below** | **2,807, 2,960** | **1,920** |
 
 The first two additions are lost in the noise. So a `GET` is now within 1.35 times of that store, and the mix within 1.75. The last row's steps overlapped the others only in part.
-The compact index, cleaning, and the queues that let a request be taken back were not added to it, so their least cost is not known. By the profile, the first two are about 5% and 8% of a node.
+The compact index, cleaning, and the queues that let a request be taken back were not added to it, so their least cost is not known. By the profile, searching the index is about 5% of a node, and cycles 4% without their traffic.
 
 ## What each change gained
 
@@ -52,12 +52,12 @@ Anything else goes to the whole append, which takes the batch up where it stands
 
 - A read's moment lies in the queue of unconfirmed jobs, so that ordering it does not touch the job.
 - Spare blocks are listed in an array, not through themselves. A partition's batches are boxed and reused.
-- S22's marks are filed 1,536 at a time. Singly, each write spent 1% of the node's time on two far buckets.
+- S22's marks are filed 1,536 at a time. Singly, the two far buckets of each write took 1% of the node.
 - Reads look at the batches for scripts (S124) only if one may be there, and a hot key's reads keep to the short path while it has a pending write.
 - A batch's limit is worked out only once it exceeds a segment.
 - A load's end and a reply's place are fetched ahead.
 
-**The whole-program build** is fat link-time optimisation with one unit of code generation. [It was once rejected](05-cpu-per-request.md) because it ran as many instructions, and that was the wrong measure.
+**The whole-program build** is fat link-time optimisation with one unit of code generation. [It was once rejected](05-cpu-per-request.md) because it ran as many instructions, which is the wrong measure.
 In three more steps it took 6.3% off, and one unit for only the eleven busiest crates took 4.0%. On the busy machine those builds took 11 and 9 minutes, against 5.
 
 ## What did not help
@@ -69,7 +69,15 @@ In three more steps it took 6.3% off, and one unit for only the eleven busiest c
 | A second, straight path for cached `GET`s, with no job | Not built. It would spare about 750 of a hit's 3,700 instructions, but few of its stalls: perhaps 2% of a node, for a second version of S27, S31 and C12 |
 | A brief form of `SET` | Not built. Parsing, admitting and answering puts are 6% of a node, and half of that would remain |
 
-Callgrind counted 8,301 instructions for a request of the mix at 7efdb31b, 3,836 for a hit, 9,306 for a miss and 18,628 for a put. It slows a node so much that every batch is late, and so it cannot see the prompt path.
+## Instructions
+
+These are `scripts/count-instructions.py`'s, one run each. Callgrind slows a node so much that batches are fuller than they really are, and many are late. So it understates the gain, and its counts of upkeep mean little.
+
+| Instructions of the request path | 7efdb31b | Prompt commits | Less cold memory | Whole-program build |
+|---|---|---|---|---|
+| The mix | 8,301 | 7,764 | 7,606 | 7,184 |
+| A hit | 3,836 | 3,756 | 3,829 | 3,868 |
+| A put | 18,628 | 16,153 | 15,099 | 13,763 |
 
 ## What stands in the way
 
