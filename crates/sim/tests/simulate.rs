@@ -134,6 +134,7 @@ const SABOTAGES: &[&str] = &[
     "H1",
     "H1.again",
     "H1.whole",
+    "H12",
     "H2",
     "H2.stay",
     "H3",

@@ -12,10 +12,26 @@ use crate::{Operation, ScanError, Store};
 const CLOCK_PATIENCE: Duration = Duration::from_secs(2);
 
 impl<O: Operation> Ownership<O> {
+    /// H12: starts a batch if the next owner would not learn of the readers. Space that is short is kept for clients.
+    pub fn renew_stamp(self: &Rc<Self>) {
+        let site = &self.shared.site;
+        if let Some(partition) = self.serving()
+            && partition.lacks_stamp()
+            && !(site.is_full() || site.is_tight())
+        {
+            partition.want_stamp();
+            self.start_committing(partition);
+        }
+    }
+
     /// For the batch that is about to leave. It waits for no clock, and is no put.
     #[inline]
     pub fn stage_stamp(&self, queues: &mut Queues<O>) {
-        let Some(partition) = self.fenced().filter(|_| !queues.staged.writes.is_empty()) else { return };
+        let Some(partition) = self.fenced() else { return };
+        // C5: no batch leaves a partition that is being given away, but for those that jobs were waiting for.
+        if !(partition.take_wanted_stamp() && self.serving().is_some()) && queues.staged.writes.is_empty() {
+            return;
+        }
         let unix_second = || {
             let time = Some(self.shared.clock.time()).filter(|time| !time.is_in_doubt())?;
             u32::try_from(time.earliest_ms / 1000).ok()
@@ -33,9 +49,14 @@ impl<O: Operation> Store<O> {
         id: PartitionId,
         reading: &Reading,
     ) -> Result<(Changes, u64), ScanError> {
+        let ownership = self.ownership(id).ok_or(ScanError::NotOwner)?;
         let read = async |partition: &Rc<Partition>| {
             let time = self.clock().confirmed_time(CLOCK_PATIENCE).await?;
-            Ok((partition.read_changes(reading).await?, time.earliest_ms))
+            let changes = partition.read_changes(reading).await?;
+            if matches!(changes, Changes::Page(_)) {
+                ownership.renew_stamp();
+            }
+            Ok((changes, time.earliest_ms))
         };
         Ok(self.as_owner(id, read).await?)
     }

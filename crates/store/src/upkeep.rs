@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, join, select};
 use tenure_host::{hooks, next_tick, now, spawn, timeout};
 use tenure_partition::{Error, Urgency};
 
@@ -155,7 +155,9 @@ impl<O: Operation> Ownership<O> {
         running.update(|running| running + 1);
         let (ownership, partition) = (self.clone(), partition.clone());
         spawn(async move {
-            match partition.cycle_unless(|| ownership.activity.get().is_errand_in_the_way()).await {
+            let cycle = partition.cycle_unless(|| ownership.activity.get().is_errand_in_the_way());
+            // In this order, the stamp follows the cycle's snapshot.
+            match join(cycle, async { ownership.renew_stamp() }).await.0 {
                 Err(damage @ Error::Damaged { .. }) if partition.confirm_now().await.is_ok() => {
                     tracing::error!("{damage}")
                 }

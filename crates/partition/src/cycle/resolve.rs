@@ -75,6 +75,7 @@ struct Merge<'a> {
 
 impl Partition {
     pub(super) async fn resolve(&self, snapshot: &Snapshot, pacer: &Pacer<'_>) -> Result<Draft, Error> {
+        self.outdate_stamps();
         let pages = snapshot.checkpoint.manifest.pages.len();
         // More than is usually needed, so that it never has to be moved.
         let entries = Vec::with_capacity(pages * (PAGE_ENTRIES + 4) + snapshot.records);

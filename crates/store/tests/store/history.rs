@@ -89,6 +89,28 @@ fn an_heir_times_its_first_batch_and_its_predecessors_last() {
     });
 }
 
+/// H12. No write has had a stamp: at first there was none, and then a checkpoint took them in.
+#[test]
+fn an_heir_learns_of_the_reader_of_an_idle_partition() {
+    for checkpoints in [0, 1] {
+        with_members(3, 600, 1, async move |rig| {
+            let (owner, mut random) = (rig.owner(0, 1 << 20).await, ChaCha8Rng::seed_from_u64(3));
+            let mut cursor = end_of(&owner, 0).await;
+            while owner.store.stats().checkpoints < checkpoints {
+                churn(&owner, &mut Model::new(), &mut random, 400, 2).await;
+                catch_up(&owner, &mut cursor).await;
+            }
+            for _ in 0..3 {
+                tenure_host::sleep(std::time::Duration::from_millis(100)).await;
+                catch_up(&owner, &mut cursor).await;
+            }
+            let heir = rig.owner(1, 1 << 20).await;
+            heir.set(3, Some(vec![3])).await.unwrap();
+            assert!(catch_up(&heir, &mut cursor).await.last().unwrap().unix_second.is_some());
+        });
+    }
+}
+
 #[test]
 fn a_batch_that_has_no_room_is_not_handed_out_in_part() {
     with_pool(100, 1, async |rig| {

@@ -34,6 +34,8 @@ const GRACE: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct Readership {
     asked_at: Cell<Option<Instant>>,
+    /// H12: a partition has come with a stamp, so its readers are on their way.
+    expected_until: Cell<Option<Instant>>,
     partitions: Cell<usize>,
     /// The dead segments that holds keep.
     withheld: Cell<usize>,
@@ -43,6 +45,7 @@ impl Readership {
     #[inline]
     fn has_readers(&self) -> bool {
         self.asked_at.get().is_some_and(|at| at.elapsed() < LONGEST_SILENCE)
+            || self.expected_until.get().is_some_and(|until| now() < until)
     }
 }
 
@@ -80,8 +83,12 @@ impl History {
 impl Partition {
     /// For a new owner, once it has settled the log, and before it frees anything.
     pub(crate) fn expect_readers(&self) {
-        if self.history.readership.has_readers() || self.has_stamp_since_checkpoint() {
-            self.history.grace_until.set(Some(now() + GRACE));
+        let (readership, until) = (&self.history.readership, Some(now() + GRACE));
+        if self.find_inherited_stamp() {
+            readership.expected_until.set(until);
+        }
+        if readership.has_readers() {
+            self.history.grace_until.set(until);
         }
     }
 }

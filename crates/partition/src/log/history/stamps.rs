@@ -2,6 +2,9 @@
 //!
 //! The batches that follow it have that second only if the same stay wrote them. Another owner may have had no readers, or be
 //! of a release that writes no stamps, and nothing in the log marks where its batches begin.
+//!
+//! H12: a stamp also tells the next owner that there are readers. It reads only the log since the checkpoint, so that must
+//! have one, though the partition be idle.
 
 use std::cell::Cell;
 
@@ -46,13 +49,18 @@ pub(super) struct Stamps {
     saved: Cell<Option<Stamp>>,
     /// It has had readers. Until then a batch does not even look for a stamp in flight.
     may_have_any: Cell<bool>,
+    /// There is one behind the newest replay point, and behind that of a cycle which is under way.
+    is_inheritable: Cell<bool>,
+    /// The next batch is to leave even if it has nothing else.
+    is_wanted: Cell<bool>,
     /// The last owner's, for as long as no batch of this stay can lie between that one's stamp and the next.
     last_epoch: Cell<Option<u32>>,
 }
 
 impl Stamps {
     pub fn after(last_epoch: u32) -> Stamps {
-        Stamps { saved: Cell::new(None), may_have_any: false.into(), last_epoch: Some(last_epoch).into() }
+        let (saved, may_have_any, is_inheritable, is_wanted) = Default::default();
+        Stamps { saved, may_have_any, is_inheritable, is_wanted, last_epoch: Some(last_epoch).into() }
     }
 
     pub fn saved(&self) -> Option<Stamp> {
@@ -61,8 +69,36 @@ impl Stamps {
 }
 
 impl Partition {
-    /// Whether the last owners had readers. What is inherited is known only by its hash, so this is a hint.
-    pub(super) fn has_stamp_since_checkpoint(&self) -> bool {
+    /// Whether the last owners had readers.
+    pub(super) fn find_inherited_stamp(&self) -> bool {
+        let is_found = self.has_stamp_since_checkpoint();
+        self.history.stamps.is_inheritable.set(is_found);
+        is_found
+    }
+
+    /// For a cycle, whose checkpoint will take in all stamps so far.
+    pub(crate) fn outdate_stamps(&self) {
+        self.history.stamps.is_inheritable.set(false);
+    }
+
+    /// Whether there are readers, of which the next owner would not learn.
+    pub fn lacks_stamp(&self) -> bool {
+        let history = &self.history;
+        history.readership.has_readers() && !history.stamps.is_inheritable.get() && !hooks::sabotaged("H12")
+    }
+
+    pub fn want_stamp(&self) {
+        self.history.stamps.is_wanted.set(true);
+    }
+
+    /// True once for each time that one was wanted, so that a batch which fails is not sent again at once.
+    #[inline]
+    pub fn take_wanted_stamp(&self) -> bool {
+        self.history.stamps.is_wanted.take()
+    }
+
+    /// What is inherited is known only by its hash, so this is a hint.
+    fn has_stamp_since_checkpoint(&self) -> bool {
         let (index, hash) = (self.index.borrow(), self.site.hash_in(KEY, true).filed);
         // C8: what an heir has appended again is in its own tail.
         if let Some(newest) = index.tail.find(hash, || KEY) {
@@ -91,7 +127,8 @@ impl Partition {
         }
         stamps.may_have_any.set(true);
         let hash = self.site.hash_in(KEY, true);
-        let last = in_flight(hash, KEY).map_or(stamps.saved(), |write| Stamp::of(write.value.as_ref()));
+        let flying = in_flight(hash, KEY);
+        let last = flying.map_or(stamps.saved(), |write| Stamp::of(write.value.as_ref()));
         let due = has_readers
             .then(unix_second)
             .flatten()
@@ -99,7 +136,8 @@ impl Partition {
         if due.is_none() && last.is_none() {
             stamps.last_epoch.set(None);
         }
-        if due == last || last.is_some() && hooks::sabotaged("H2") {
+        let needs_no_other = due.is_none() || flying.is_some() || !self.lacks_stamp();
+        if due == last && needs_no_other || last.is_some() && hooks::sabotaged("H2") {
             return None;
         }
         let bytes = due.map(|stamp| Bytes::copy_from_slice(&stamp.encode()));
@@ -112,6 +150,7 @@ impl Partition {
     pub fn note_stamp(&self, write: &Write) {
         if write.hash.is_hidden && write.key[..] == *KEY {
             self.history.stamps.saved.set(Stamp::of(write.value.as_ref()));
+            self.history.stamps.is_inheritable.set(write.value.is_some());
         }
     }
 

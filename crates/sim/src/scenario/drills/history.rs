@@ -381,6 +381,19 @@ impl<'a> Script<'a> {
 
 pub async fn follow_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> {
     let (script, dice) = (Script::begin(cluster).await?, &cluster.world.dice);
+    // H12: nothing has been written since the reader came, and the next owner has not heard from it.
+    for _ in 0..2 {
+        script.compare().await?;
+        sleep(Duration::from_secs(1)).await;
+    }
+    script.crown(script.owner().succeed().await?);
+    script.write(SHORT).await?;
+    if !script.catch_up(None).await?
+        || script.heard.borrow().last().is_none_or(|(_, second)| second.is_none())
+    {
+        return Err("a new owner did not expect the reader".into());
+    }
+
     for _ in 0..ROUNDS {
         let is_reading = Cell::new(!dice.one_in(3));
         let read = async {
