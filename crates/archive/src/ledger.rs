@@ -224,7 +224,7 @@ impl Ledger {
     /// H9: gives up the seconds before `oldest`, which need no commit before `first`.
     pub fn forget(&mut self, oldest: Second, first: u64) {
         self.next.coverage.add_hole(Second(0), oldest.previous());
-        self.next.first = self.next.first.max(first.min(self.next.whole_at));
+        self.next.first = self.next.first.max(first);
     }
 
     /// `None` if there is nothing to say. So an archiver that cannot reach its cluster falls silent, and another takes over.
@@ -238,7 +238,7 @@ impl Ledger {
             return None;
         }
         self.next.coverage.until = until;
-        let is_whole = self.next.number.is_multiple_of(WHOLE_EVERY);
+        let is_whole = self.next.number.is_multiple_of(WHOLE_EVERY) || self.next.whole_at < self.next.first;
         if is_whole {
             self.next.whole_at = self.next.number;
         }

@@ -290,7 +290,7 @@ fn mistakes_and_damage_are_named_before_anything_is_written() {
 
 fn fetch(port: &Port, path: &str) -> Option<String> {
     let (mut stream, mut text) = (TcpStream::connect(port.address).ok()?, String::new());
-    stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).ok()?;
+    stream.write_all(format!("GET {path} HTTP/1.0\r\nHost: 127.0.0.1\r\n\r\n").as_bytes()).ok()?;
     stream.read_to_string(&mut text).ok().map(|_| text)
 }
 
