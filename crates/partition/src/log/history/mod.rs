@@ -27,7 +27,7 @@ use crate::{Partition, Site};
 
 /// A reader that has not asked for this long has gone.
 const LONGEST_SILENCE: Duration = Duration::from_secs(300);
-/// How long a new owner waits for the last one's readers to find it.
+/// A reader that is at work asks within this time, also of a new owner.
 const GRACE: Duration = Duration::from_secs(5);
 
 /// What one worker knows of its readers.

@@ -164,7 +164,7 @@ impl Partition {
         for cursor in kept.into_iter().chain([from]) {
             start = self.trace(cursor.position).await?;
             held.extend(start.map(|start| start.position.segment.generation));
-            trail.borrow_mut().hold(reading.reader, held.iter().copied());
+            trail.borrow_mut().hold(reading.reader, &held);
         }
         let changes = match start {
             Some(start) => self.read_from(start, from.stamp, reading).await?,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use rustc_hash::FxHashMap;
 use tenure_host::{Instant, now};
 
-use super::LONGEST_SILENCE;
+use super::{GRACE, LONGEST_SILENCE};
 use crate::format::place::Segment;
 use crate::log::Log;
 
@@ -24,6 +24,8 @@ pub(super) struct Link {
 struct Hold {
     /// Of the first link that it keeps.
     number: i64,
+    /// Of the link that its reader is in. The earlier ones are only for going back to.
+    reading: i64,
     asked_at: Instant,
 }
 
@@ -84,7 +86,7 @@ impl Trail {
             self.end_least_by(|hold| hold.asked_at);
         }
         let (number, asked_at) = (self.first_number + self.links.len() as i64 - 1, now());
-        self.holds.entry(reader).or_insert(Hold { number, asked_at }).asked_at = asked_at;
+        self.holds.entry(reader).or_insert(Hold { number, reading: number, asked_at }).asked_at = asked_at;
     }
 
     /// `way` is a stretch of the log that must reach the trail. False if it does so no longer.
@@ -103,12 +105,21 @@ impl Trail {
         true
     }
 
-    /// Moves the reader's hold to the earliest of these segments that the trail has.
-    pub fn hold(&mut self, reader: u64, generations: impl IntoIterator<Item = u64>) {
-        let earliest = generations.into_iter().filter_map(|generation| self.numbers.get(&generation)).min();
-        if let Some((hold, &number)) = self.holds.get_mut(&reader).zip(earliest) {
-            hold.number = number;
+    /// Moves the reader's hold to the earliest of these segments that the trail has. It is reading the latest.
+    pub fn hold(&mut self, reader: u64, generations: &[u64]) {
+        let numbers = || generations.iter().filter_map(|generation| self.numbers.get(generation));
+        if let Some((hold, (&number, &reading))) =
+            self.holds.get_mut(&reader).zip(numbers().min().zip(numbers().max()))
+        {
+            (hold.number, hold.reading) = (number, reading);
         }
+        self.trim();
+    }
+
+    /// Keeps only what readers that are at work have yet to read.
+    pub fn narrow_holds(&mut self) {
+        self.holds.retain(|_, hold| hold.asked_at.elapsed() < GRACE);
+        self.holds.values_mut().for_each(|hold| hold.number = hold.reading);
         self.trim();
     }
 
