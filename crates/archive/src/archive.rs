@@ -74,6 +74,11 @@ impl Archive {
         Ok(())
     }
 
+    /// False if it has been deleted or replaced since it was opened.
+    pub fn is_still_there(&self) -> Result<bool> {
+        Ok(self.bucket.read(IDENTITY, None)? == Some(encode(&self.identity)))
+    }
+
     pub fn partitions(&self) -> u16 {
         self.identity.partitions
     }

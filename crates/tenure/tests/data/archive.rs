@@ -349,6 +349,12 @@ fn only_what_is_too_old_is_deleted_and_status_and_metrics_show_the_rest() {
         status(&["--archive", "history"]).contains(" s behind; a rewind can go to any second\n  from 20")
     );
     assert!(status(&["--archive", "."]).contains("! there is no archive at ."));
+
+    let last = cluster.covered()[0].1;
+    let mut archiver = cluster.archiver(&[]);
+    cluster.await_cover(last + 1);
+    fs::remove_file(cluster.history().join("tenure-archive")).unwrap();
+    assert_eq!(until("the archiver's end", || archiver.0.try_wait().unwrap()).code(), Some(1));
 }
 
 /// It needs `minio` on `PATH`.

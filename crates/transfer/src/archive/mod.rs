@@ -180,7 +180,7 @@ impl Term {
         bases::start(self);
         self.spawn(|term| retention::enforce(term));
         let (archiver, mut sealed_at, mut warnings) = (&self.archiver, Instant::now(), Warnings::default());
-        loop {
+        while !self.is_over() {
             sleep(TICK);
             lock(&self.failure).take().map_or(Ok(()), Err)?;
             let is_last = archiver.is_stopping();
@@ -210,9 +210,10 @@ impl Term {
                 lock(&archiver.status).bases_lacking = ledger.bases_lacking();
             }
             if is_last {
-                return Ok(());
+                break;
             }
         }
+        Ok(())
     }
 }
 
