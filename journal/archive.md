@@ -1,1 +1,75 @@
-# The archive
+# An archive, and a rewind
+
+## The problem
+
+A bad deploy overwrites trips at 18:03, and 18:02 cannot be had back. A standby has the bad writes within a second, and a restore undoes good writes too.
+[The cursor](history-cursor.md) gives every saved batch. This is how those are stored and read back. [The result](../docs/internals/archive.md) must serve 16,384 partitions and 200,000 writes of 1 KB a second.
+
+## The roofline
+
+A complete history leaves the cluster once: 200 MB/s on the pool's links, and the same on the clients'. An object store takes perhaps 80 MB/s on one connection, with tens of milliseconds for each request, and charges by the request.
+So uploads must be few, large and parallel. A rewind must read at least the names of all that changed since its base, and the values that it restores.
+
+## The chain
+
+The counts here are arithmetic.
+
+| Option | Objects a second, idle and at the peak | Why not, or why |
+|---|---|---|
+| A chain for each partition | 16,384 | Requests would cost far more than the bytes. |
+| 16 chains, each object with its data and 1,024 cursors | 16 and 16 | The first design. An idle cluster makes ten million objects a week. One chain's uploads are serial, so a hot partition is limited to one connection. The coverage is the least of 16 states. |
+| One chain of small commits, which name packs | 1 and about 26 | **Chosen.** Packs go up side by side, and one create decides. Packs of a lost race are garbage, so their names carry the commit's number, and go with it. |
+
+All 16,384 cursors are about 700 KB. A commit has only those that changed, and has them in a pack, so a rewind's walk over commits does not read them.
+
+## Bases
+
+| Option | Why not, or why |
+|---|---|
+| Objects of their own, aligned by `SNAPSHOT WITHCURSOR` | The first design. Cursors cannot be compared, so a renewal's cursor cannot be found in a log that is already being read. It would need a second reading of the log until the two meet. |
+| Portions in the same chain, with the log laid over them | **Chosen.** A batch has whole states, so applying one that the base includes changes nothing. Only the first second that a base serves must be known (H7). A reader of the chain meets bases in order. |
+
+**Wrong guess.** That second was first to be the cluster's time after the snapshot. But H6 can raise a batch that the base includes above it. A rewind would then lay earlier batches over part of that one, and split a transaction. It comes from the floor instead.
+
+Batches from before a gap must not be laid over a base from after it. A number for each stretch settles that without any order of events within a commit.
+
+## Who polls
+
+The tools' client sends to all nodes and then waits for each, up to 6 s. One frozen node would stop all reading for longer than a hold lasts under load. So each node has a thread, and an answer counts only if its cursor is still the partition's.
+
+## Finding what to rewind
+
+| Option | Why not, or why |
+|---|---|
+| Compare the time's state with the cluster's | It needs no history after that time, but reads every matching key of the pool. **Kept for partitions with a gap** (H10). |
+| The archive's later indexes alone | It misses the last seconds, or everything if the archiver is down, which is likely in an incident. |
+| Those, and the cluster's logs from the archive's cursors | **Chosen.** The same reading then shows which keys clients write meanwhile (H11). A version cannot, since it sometimes changes without a write. |
+
+A map of one partition's keys would have been simpler than sorting, but grows with the data when partitions are few. All values are fetched before the first write, since damage must stop a rewind before it begins. That costs temporary space.
+
+## Why readers met gaps
+
+The simulator's drill of faults told its reader of a gap in 74 of 100 seeds. The guess was that holds were too small. A log line at each cause showed otherwise: **all 134 gaps came after a new owner had expected no reader**, and none after a hold had been ended.
+The last stamp was in the checkpoint, or the partition had not been written since the reader came. That is what a node meets when it joins.
+
+| Change | Seeds with a gap, of 100 | Gaps |
+|---|---|---|
+| None | 74 | 134 |
+| A stamp after each cycle's snapshot with the next batch, or at the next request | 29 | 35 |
+| And at once, as the cycle begins (H12) | 5 | 5 |
+
+Those five also follow an owner that expected no reader. The drill has one partition and a new worker for every move, and its reader stays away in a third of the rounds. A real worker needs a stamp in only one of its partitions.
+
+| Other options | Why not |
+|---|---|
+| A flag in the root | It needs a level, so a pool that has not been migrated would keep its gaps. |
+| Look the stamp up in the index | A read in every move of a join, also in clusters with no reader. |
+| Every new worker expects readers | Those clusters would hold and stamp at every join. |
+
+With H12, a small evening had no gap, but three holds of the archiver were ended: two because a memory node was crowded for a moment, and one at the limit just after a move.
+A pool of 1.5 times its data is near crowded all the time. So holds are now **narrowed** there, to what a reader at work has yet to read, and end only when puts would wait or at twice the limit.
+
+Giving up a hold one segment at a time was rejected. A reader that had gone would then keep its worker at the limit for five minutes, at the cost of those that remain.
+
+## Measured
+
