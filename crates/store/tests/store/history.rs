@@ -117,6 +117,9 @@ fn a_batch_that_has_no_room_is_not_handed_out_in_part() {
         let owner = rig.owner(0, 1 << 20).await;
         owner.set(1, Some(vec![1])).await.unwrap();
         let mut cursor = end_of(&owner, 0).await;
+        // The reader's coming has started a batch with only a stamp (H12).
+        owner.set(1, Some(vec![2])).await.unwrap();
+        catch_up(&owner, &mut cursor).await;
         owner.set(1, Some(vec![7; 100_000])).await.unwrap();
         assert!(matches!(ask(&owner, 0, Some(cursor.clone()), 50_000).await, Changes::TooLong));
         let batches = catch_up(&owner, &mut cursor).await;

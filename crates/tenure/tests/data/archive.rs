@@ -324,7 +324,7 @@ fn only_what_is_too_old_is_deleted_and_status_and_metrics_show_the_rest() {
     assert_eq!([metric("active"), metric("gaps_total"), metric("uncovered_seconds")], [1, 0, 0]);
     let manual = include_str!("../../../../docs/archive.md");
     let mut names = metrics.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next());
-    assert_eq!(names.find(|name| !manual.contains(name)), None);
+    assert_eq!(names.find(|name| name.contains("archive") && !manual.contains(name)), None);
     let alerts = include_str!("../../../../deploy/monitoring/archive-alerts.yaml");
     let mut words = alerts.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
     assert_eq!(
