@@ -1,6 +1,6 @@
 # B581: after a zone is lost, takeovers feed themselves until it returns
 
-**Found by** a rehearsal of the evening on separate machines, at 7efdb31b: 24 hosts, 4,096 partitions and 100 million keys of 1 KB. No answer was wrong.
+**Found by** a rehearsal of [the evening on separate machines](../where-the-time-goes.md), at 7efdb31b: 24 hosts, 4,096 partitions and 100 million keys of 1 KB. No answer was wrong.
 
 **How it showed.** The lost nodes' partitions were taken within 2.5 s. Then the survivors took partitions from each other for 90 s, even at a quarter of the load, and 36% of the run's requests failed.
 Their logs have 57,643 takeovers of marked partitions, 661,000 failed attempts, and 17,864 revoked leases. Each node's link was full of the reads of those attempts.

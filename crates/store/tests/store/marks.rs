@@ -41,7 +41,7 @@ fn a_slow_takeover_beside_a_silent_memory_node_is_not_stuck() {
 
 #[test]
 fn losing_one_partition_beside_a_dead_memory_node_leaves_no_other_stuck() {
-    with_distant_members(DELAY, 2, async |mut rig| {
+    with_distant_members(2 * DELAY, 2, async |mut rig| {
         let (owner, heir) = (rig.owner(0, 0).await, rig.worker(1, 0).await);
         let write = async || owner.set(0, Some(vec![1])).await.is_ok();
         eventually("a write", write).await;
