@@ -32,7 +32,9 @@ M14 and M15. A worker marks a partition only if the members that it hears could 
 | The simulator's evening, 50 ms from its pool: takeovers from healthy nodes, in three seeds | 2, 21, 4 | 0, 0, 0 |
 | Real processes, one run each: log lines about marked partitions | 4,206 | 0 |
 | Failed requests, of about a million | 459,296 | 5,414 |
-| Back at the offered rate | 22 s after the loss, when the zone had returned | After 7 s |
+| Back at the offered rate | 25 s after the loss, when the zone had returned | After 7 s |
+| At full size, one run each: takeovers of marked partitions | 18,286 | 102 |
+| Failed requests there, while the zone was away | 17.1 million | 5.3 million |
 
 The real processes were 7efdb31b, with and without the fix: twelve compute and six memory nodes on a busy machine, with `--delay 5ms --bandwidth 100Mbit`, 1,024 partitions, segments of 256 KiB and 800,000 keys of 1 KB.
 At 30,000 requests a second, a zone was stopped for 15 s. With 200 Mbit/s and segments of 128 KiB, the old build had only 48 such lines.
@@ -41,6 +43,7 @@ At 30,000 requests a second, a zone was stopped for 15 s. With 200 Mbit/s and se
 
 ## What is left
 
-- The failures that remain come while heirs read the logs: a takeover costs about 4 MB at full size.
+- Heirs still read whole logs: in the storm, a node read about 4 MB for each takeover that succeeded.
 - A worker with four or more runs that nobody can serve, such as damaged copies whose partners are away, still marks what lies between them.
+- Why 102 partitions were still marked at full size was not traced.
 - Marks that are true are still tried by every heir in reach, with no limit.
