@@ -1,11 +1,12 @@
 //! C10: read from either copy, and from the other if that one is slow or fails to validate.
 
+use std::cell::Cell;
 use std::pin::pin;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{Either, select, try_join_all};
-use tenure_host::{Instant, hooks, timeout};
+use tenure_host::{Instant, hooks, sleep, timeout};
 use tenure_pool::{Drawbacks, Lane, MemberId, PartitionId, SECOND_CHOICE_AFTER};
 use tenure_verbs::{Link, Read};
 
@@ -177,9 +178,19 @@ impl Segments {
         location: Location,
         began: Instant,
     ) -> Result<Bytes, Error> {
+        let (sent_to, holders) = (Cell::new(None), location.segment.members());
         let attempt = async |copy: SegmentCopy| {
             self.pool.turn_to_read(copy.member, began).await?;
-            let bytes = self.read_copy(copy, location, Lane::Request).await?;
+            // C67: it may wait in both queues, and the first turn sends it. A member that goes on answering will come to it.
+            while sent_to.get().is_some_and(|first| !self.pool.is_worth_leaving(first, &holders)) {
+                sleep(SECOND_CHOICE_AFTER).await;
+                self.pool.compare(&holders);
+                self.pool.turn_to_read(copy.member, began).await?;
+            }
+            sent_to.set(Some(copy.member));
+            let bytes = self.read_copy(copy, location, Lane::Request).await;
+            sent_to.set(None);
+            let bytes = bytes?;
             Ok(Checked::new(Extent::Whole.is_in(&bytes, partition, location), bytes))
         };
         self.either(partition, location.segment, attempt).await.map(Checked::into_inner)
