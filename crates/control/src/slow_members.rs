@@ -14,6 +14,9 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 /// Nothing is known of a member on which no beat has landed for this long.
 const STALE: Duration = Duration::from_secs(5);
 
+/// A delay of more than this many prompt ones is a stall.
+const MOST_SPREAD: u32 = 4;
+
 #[derive(Default)]
 struct Record {
     delays: Delays,
@@ -35,7 +38,7 @@ impl SlowMembers {
         self.0.iter().filter(|(_, record)| record.verdict.is_slow()).map(|(&member, _)| member)
     }
 
-    /// Returns how long the median member often takes.
+    /// Returns how long the median member often takes, stalls apart.
     pub fn review(&mut self, now: Instant) -> Option<Duration> {
         self.0.retain(|_, record| now - record.heard_at < STALE);
         let known = Vec::from_iter(self.0.iter().filter_map(|(&id, it)| Some((id, it.delays.promptness()?))));
@@ -66,7 +69,10 @@ impl SlowMembers {
                 tracing::info!(%member, "a memory node that was slow is used again");
             }
         }
-        usual
+        // Members that all stall often are still prompt between stalls, and then worth asking.
+        let mut least = Vec::from_iter(known.iter().map(|(_, it)| it.mostly.time()));
+        least.sort_unstable();
+        usual.min(least.get(least.len() / 2).map(|&least| least * MOST_SPREAD))
     }
 }
 
