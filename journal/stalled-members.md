@@ -2,85 +2,90 @@
 
 ## The problem
 
-A write needs both members of one pair, and a log left a member only once a sync had taken 60 ms. With memory nodes stopped for a fifth of their time, half of the capacity was left.
-[The verdict of slowness](slow-nodes.md) needs a fifth of a member's beats to be late, so it misses a member that stops for 20 ms in every 100: it named one in one seed of eight. `SET` p99 was then 17 to 21 ms for good.
+A write needs both members of one pair, and a log left a member only once a sync had taken 60 ms. Replies keep their order, and every connection touches many pairs. So a worker ran only while all its members did.
+[The verdict of slowness](slow-nodes.md) misses a member that stops for 20 ms in every 100.
 
-The aim was a p99 under 10 ms from the first such stop, with no stored value copied, no change for the worse when all members stall, and pools of 513b6629 unchanged.
+The aims were a `SET` p99 under 10 ms from the first such stop, every request answered while each process is stopped for a fifth of its time, and no cost without stalls.
 
-**The design below is built, and is not in the product.** It is [a patch](../experiments/dodging-stalls.patch), for [these reasons](#what-is-left). Only the model is merged.
+**What limits.** With no writes, 7efdb31b already met both aims: p99 was 2 to 9 ms with one member stuttering, and 99 to 100% were answered with all stopped at random. So confirmations and hedged reads keep up, and only appends and their claims did not.
+
+**The roofline.** With six members that each stall for a fifth of their time, some pair is held up 74% of the time, and two seats of some partition 30%. The worker's own stops leave 80% of the rest.
+So in-order connections can use 21% of capacity with pairs, and 56% with any two of three, plus what their windows cover (arithmetic). The test offers 60%.
 
 ## Options
 
-All on paper, at full size: 16,384 partitions, segments of 128 KiB, and 200,000 writes of 1 KB a second. A partition then fills a segment in 10 s. `h` is the hedge's delay, 1 ms or two usual syncs, and `s` is a sync.
+At full size: 16,384 partitions, segments of 128 KiB, and 200,000 writes of 1 KB a second. `h` is the hedge's delay, and `s` is a sync. Only the first and the last were built.
 
-| | Shorten the lag's 60 ms | **Dodge: cut at once** | A spare run on the third seat | Parked runs on all three pairs | Three copies |
+| | Dodge: cut at once | Parked runs on all three pairs | Three copies | A spare copy of the run | **Bridge** |
 |---|---|---|---|---|---|
-| A late write takes | 2`h` + 3`s` | 2`h` + 3`s` | `h` + `s` | 2`h` + 2`s` | `s` |
-| Bytes for it | as a dodge, in every partition of the member | about 200 KB, once for its partition | 1 KB | 6 KB | none; half more for every write |
-| Space | | half a segment on two nodes, until cleaned | 2 GiB | 4 GiB more | half more |
-| An heir reads | as before | one more opening | one copy, and must fence and read the spare | as a dodge | two copies of three |
-| All are uneven | each lags in turn | no gain | waits only while two of three stall | gains, and cuts often | as the spare |
-| A shared disk stalls | cuts every log | no verdict | sends late batches a third time, to that disk | no verdict | no change |
-| Format | same | same | new level | new level | new pool |
-| C6 to C9 | same | same | all change | C7 | all change |
+| A late write takes | 2`h` + 3`s` | 2`h` + 2`s` | `s` | `h` + `s` | `h` + `s` |
+| Bytes for it | about 200 KB | 6 KB | half more for every write | 1 KB | 2.4 KB, and 2 KB for each bridge |
+| Space | half a segment each time | 4 GiB | half more | 2 GiB | 6 GiB |
+| All members stall | no gain | gains, and needs 25 times the checkpoints | waits only while two of three stall | the same | the same |
+| Covers a late claim, and the 60 ms before a cut | claims | no | yes | no | yes |
+| C6 to C10 | same | C7 | all change | all change | same |
 
-**A shorter lag** is an outage to the rest of the code: cleaning avoids the pair, checks give way, and it lasts for at least half a second.
+**The dodge** ([a patch](../experiments/dodging-stalls.patch)) races the three seats when a batch is late, and cuts if one stands out. A cut wastes half a segment, so logs must earn their dodges, and cannot keep up with members that all stall.
+In the simulator it took one member's p99 from 21 to 3 ms, failed one seed of 40, and made p99 worse when all stalled at random. On real processes it gained nothing there (below).
 
-**A dodge** closes the run while it claims a segment on the other two seats, writes the batch there, and names the new run: three syncs. It sends two claims, the batch and two roots, and two more roots when the log goes home, in all about 10 KB.
-The rest is the cleaner's, which may copy the segment that was left: on average 64 KiB read and 128 KiB written. Survivors stay on their pair, so promise 3 holds.
+**A spare copy** would put the late batch's own bytes on the third seat, and publish pointers to a place that only one copy has. Then a cut must rewind the log, or leave acknowledged writes with one copy. Reads, checkpoints,
+history and every caller of `close_run` would have to know. A segment's end would still wait for its claim, which on a busy worker happens in nearly every stall.
 
-**A spare run** is 200 times cheaper for each late write, and is the only one of these, but for three copies, that helps when every member stalls. If each does for 1% of its time, a write waits 2% of the time with a pair, and 0.03% with any two of three.
-At 20% that is 36% and 10%. But an acknowledged batch is then on one copy and the spare, and everything that takes "saved" to mean "on both copies" changes:
+**A bridge** (C61 to C66) leaves the log alone. Late batches go as plain writes to a side log on each other seat, and are served from memory until the log has them. So "saved" means what it did, and the cut, the cleaner and the copies' checks are unchanged.
+An heir must hold two seats anyway, so it always has one that took the batch.
 
-- An heir keeps the longer of two trusted copies, not the shorter. With one copy it must fence the spare too, so the spare's boot must be in the root (C4, C8).
-- A cut must first append again what only the spare backs (C7), and needs room for that in a full pool.
-- A refusal by both copies is final only if the spare has refused too (C9).
-- Reads must not take the late copy for a bad one, and a checkpoint must not pass it (C10, C13).
-- Partings, erasing and salvage must know the spare (C24, C27, C28).
+- **Fencing by the lease.** An entry is followed by a swap of the lease word for itself, and an heir revokes that first. So an heir only reads.
+- **Closing by a root,** and not by a record in the side logs. A seat that goes back to an old disk would lose such a record, and stale entries would count again. A root comes back with the seat's trust.
+  A mark in the log itself would save the root's 2 KB, but needs a hidden key that every heir looks up.
+- **Only when one member stands out.** If neither copy has answered, the cause is most likely a shared disk, the network or the worker's own pause, and more writes would not help. For a claim, the seats race to show which.
+- **The delay is two usual syncs, with no upper limit,** so that a loaded pool is not given more.
 
-**Parked runs** would start a run in the middle of a segment that an earlier one left. A run is named by its first segment, and footers and the cleaner assume that a segment has one run.
+## What each change gained
 
-I chose the dodge. It is enough for one member, and changes only *when* the existing cut happens. **It does not cure stalls that multiply over many members.** That needs the spare run, and whether it is worth its rules depends on how often rented machines stall, which has not been measured.
+Real processes on four cores of a busy machine, in development builds, with the pool in RAM. Each run is listed, and all are only hints. Every answer was checked.
 
-## How it decides
-
-- **A race, not a timeout.** A batch that is late by `h` has its pair and the third seat each sync once. A member has stalled if the other two finish and it takes twice as long, and at least `h`. A busy worker reads all three answers late, and blames nobody.
-- **Only logs that meet the stall move.** The others stay, so by arithmetic a stop of 20 ms cuts about a fifth of the member's partitions at full size.
-- **The stall is remembered for 2 s,** but only for new segments. Without that, a busy log would go home with its next segment, and be cut at each stop.
-- **A log earns a dodge for every four segments that it fills, and saves three.** So dodges add at most about a fifth to the log's bytes, and a quarter to its segments. At full size a checkpoint is due after 10 segments' changes or 16 segments, so they add none.
-  The three saved are 6 GiB in all. That pays for one late write in 500, which is why it cannot keep up with members that all stall.
-- It needs three trusted seats, room on the other pair, and a median member that takes under 7.5 ms.
-
-A wrong guess: I first judged each race by itself. When one disk stalled under all members, they resumed up to 5 ms apart, and two seeds of three cut logs for that. When each stalled at random, logs spent all that they earned, and p99 was 27 to 36 ms against 29 to 31 without.
-So a member is now held to the slowest that the second has lately been, as for lag.
-
-## In the simulator
-
-The patch's `stalls` drill has three members, eight partitions, segments of 64 KiB, and 1,500 writes of about 2 KB a second. The ranges are of seeds 0 to 2, and "without" is the sabotage `C54`.
-
-| Stopped for 20 ms in 100 | p99 without, ms | With | Dodges |
+| | Before | Dodge | Bridge |
 |---|---|---|---|
-| None | 2.0 to 2.9 | 2.0 to 2.9 | 0 |
-| One member, for the first 1.4 s | 21 to 23 | **2.1 to 3.1** | 4 to 6 |
-| The same, for the next 4.2 s | 21 to 22 | **2.1 to 3.0** | 3 to 5 |
-| A disk that all share | 23 to 26 | 23 to 26 | 0 |
-| Each in turn | 21 to 22 | 21 to 22 | 26 to 39 |
-| Each at random | 28 to 31 | **29 to 38** | 21 to 33 |
+| One of three members stops for 20 ms in 100, at 40,000 requests a second: `SET` p99 by second, ms | 25 to 30 | 4 to 23 | 6 to 11 (4 to 9 before and after the stops) |
+| All stop for a fifth, three nodes on two cores, windows of 24: answered | 88%, 90% | 90% | 101% |
+| The same, two nodes with a core each, windows of 32 | 68%, 64% | | 96%, 98% |
+| Pool bytes sent for each write, in the stops against before | | | 6 to 18% more |
 
-Bytes sent for each write rose by at most 4.5% in any spell. With no limit on dodges, one seed's "each in turn" had 365, sent 28% more bytes, and gained nothing in p99.
+The simulator's `stalls` drill has three members, eight partitions and 1,500 writes of about 2 KB a second. Seed 4:
 
-The quick set passed, with the three new sabotages. So did 1,852 seeds of all recipes with two copies, of which 1,271 had a dodge, since a hook also dodges prompt copies.
+| Stopped for 20 ms in 100 | p99, ms | Bridged | Bytes sent for each write |
+|---|---|---|---|
+| None | 0.4 | 0 | 4,859 |
+| One member, for the first 1.4 s | 2.4 | 14% | 5,523 |
+| Each in turn | 2.5 | 40% | 6,628 |
+| Each at random | 9.5 | 32% | 6,296 |
+| A disk that all share | 23 | 5% | 5,297 |
+
+With bridges sabotaged (`C61.late`), p99 for one member is 21 ms.
+
+Two smaller changes came with it. Neither has been timed by itself.
+
+- **C67.** A read's hedge counted its wait in the worker's own queue, so a saturated pool was sent reads twice. Starting the clock at the verb is not enough, since a full window takes 40 ms to drain. So the second copy is asked only if the first has stopped answering.
+- **The usual sync** was the slowest fifth of a member's beats. With a fifth withheld, that is a stall. It is now at most four times the quickest fifth.
+
+**Promise 3 holds.** Only writes in flight go to a third member. No stored value is read or copied.
+
+## Wrong guesses
+
+- I put bridges under a shared disk's stall down to late claims, and built the race for those. The count did not change. The simulated disks resume up to 5 ms apart, so one member really did stand out.
+- Naming a new side log in its seat seemed to fence its first entry. But a freed segment is often the next to be claimed, so the seat may name that index already. Every entry now checks the lease.
 
 ## What is left
 
-- **The drill fails one seed of 40** (28, with p99 18 ms). A second member lost one race by chance, so all three pairs had stalled lately, and logs went home to the one that stuttered until they had no dodges left.
-  Ranking members by the length of their last stalls should mend that: keep a `Slowest` for each, and put it in `Tardiness::StalledLately`. That has not been run.
-- **p99 is worse when all members stall at random.** The cause was not traced. A log that moves may meet a second stall.
-- **No real process has run it.** Each append now sets a timer of about 1 ms, and a saturated pool on one disk may give verdicts that the simulator does not. Compare the main mix and pure writes, and watch `log_cuts`.
-- Tests of real processes that expect segments on the first two seats may fail on a busy machine. The upgrade from 513b6629 has not been run either, though no format changes.
-- Followers that a cut leaves out are appended again one at a time, so a hot partition's eighth waits seven more syncs.
+- A write still waits while two of its seats stall, and at full size a worker has more members for that to happen among.
+- In the simulator only the model catches the sabotage of C64: a seat would have to restart and be trusted again within one bridge.
+- An heir that finds a bridge needs a segment, from the reserve if need be. If even that is spent, the takeover fails and is tried again. Bridges open only while there is room.
+- `accept-loss` drops an open bridge if the seats that are left cannot say whether it had closed.
 
-## The model
+## The models
+
+`crates/model/src/bridges.rs` has two batches, two bridges, three seats of which one may go back to an empty disk, and an heir that goes by any two or all three. It has 9.2 million states, finds no fault, and finds each of ten flaws.
+It has no second heir, no moves and no suspensions.
 
 `crates/model/src/runs.rs` has three seats, an owner that may cut or give up a new run at any step, batches and roots that land at any later time, and heirs that go by any two seats and either copy.
 It checks that an heir serves every acknowledged batch and no refused one, that two heirs serve the same, and that all of it is on two disks. It found no fault in C6 to C9, and finds each of twelve flaws.

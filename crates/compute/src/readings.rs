@@ -39,6 +39,7 @@ pub fn read(node: &Node) -> Vec<Reading> {
         ("Pool", Counter, "relocated_bytes", store.relocated_bytes, "Of those, the bytes that went to other memory nodes than they came from"),
         ("Pool", Counter, "reappended_bytes", store.reappended_bytes, "Bytes of writes that were in flight when their owner and a copy failed together, and were written again"),
         ("Pool", Counter, "log_cuts", store.cuts, "Times that a log left a pair of memory nodes"),
+        ("Pool", Counter, "bridged_batches", store.bridged_batches, "Batches that went round a stalled memory node"),
         ("Pool", Gauge, "single_copy_bytes", store.single_copy_bytes, "Segments of this node's partitions that lack their second copy"),
         ("Pool", Gauge, "exposed_bytes", store.exposed_bytes, "Those, and segments whose other copy is out of this node's reach"),
         ("Pool", Gauge, "same_zone_bytes", store.same_zone_bytes, "Segments of this node's partitions with both copies on one host or in one zone"),

@@ -5,6 +5,7 @@ use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model};
 use tenure_model::appends::{self, Appends};
+use tenure_model::bridges::{self, Bridges};
 use tenure_model::erasing::{self, Erasing};
 use tenure_model::freeing::{self, Freeing, INTACT};
 use tenure_model::moves::{self, Moves};
@@ -32,6 +33,7 @@ const TWINS: Seats = Seats { epochs: [1, 0, 2], has_twin: true, admissions: 2, .
 const FREEING: Freeing = Freeing { changes: 7, faults: 2, flaw: None };
 const CUTS: Runs = Runs { batches: 3, most_in_flight: 3, new_runs: 1, heirs: 1, flaw: None };
 const RIVAL_HEIRS: Runs = Runs { batches: 1, heirs: 2, ..CUTS };
+const BRIDGES: Bridges = Bridges { batches: 2, bridges: 2, flaw: None };
 
 fn assert_holds<M>(model: M)
 where
@@ -200,6 +202,36 @@ fn every_rule_of_cuts_is_needed() {
         (ServesEarly, runs::AGREED),
     ] {
         assert_breaks(Runs { flaw: Some(flaw), ..RIVAL_HEIRS }, property);
+    }
+}
+
+#[test]
+fn a_log_may_be_bridged_at_any_moment() {
+    assert_holds(BRIDGES);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_log_may_be_bridged_at_any_moment_at_larger_sizes() {
+    assert_holds(Bridges { batches: 3, ..BRIDGES });
+}
+
+#[test]
+fn every_rule_of_bridges_is_needed() {
+    use bridges::Flaw::*;
+    for (flaw, property) in [
+        (OneSeat, bridges::KEPT),
+        (UncheckedLease, bridges::KEPT),
+        (Shortest, bridges::KEPT),
+        (ClosesUnsaved, bridges::KEPT),
+        (TrustsUnderBridge, bridges::KEPT),
+        (RefusedUnderBridge, bridges::LEFT_OUT),
+        (OpensWithoutFollowers, bridges::WHOLE),
+        (LogRunsAhead, bridges::WHOLE),
+        (GoesOnEarly, bridges::WHOLE),
+        (RenewsInPart, bridges::WHOLE),
+    ] {
+        assert_breaks(Bridges { flaw: Some(flaw), ..BRIDGES }, property);
     }
 }
 

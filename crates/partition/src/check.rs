@@ -14,7 +14,7 @@ use tenure_pool::{Health, Lane, MemberId, PartitionId, Pool, Sharing};
 
 use self::collections::{Contents, Heads};
 use crate::Error;
-use crate::authority::{Recovery, read_root, read_seats};
+use crate::authority::{Recovery, read_root, read_whole_seats};
 use crate::format::header::{HEADER_BYTES, Header, State};
 use crate::format::manifest::KeyCounts;
 use crate::format::page::Entry;
@@ -22,7 +22,7 @@ use crate::format::place::{Location, Segment, SegmentCopy};
 use crate::format::record::{Kind, Record};
 use crate::format::root::Root;
 use crate::index::Inherited;
-use crate::log::{Replay, Walk};
+use crate::log::{Replay, Walk, bridged_writes};
 use crate::segments::{Checked, Segments};
 use crate::space::all_headers;
 
@@ -39,7 +39,7 @@ pub struct SpaceReport {
     pub total: u32,
     pub free: u32,
     pub reserved: u32,
-    /// Reachable from a root, or holding seats.
+    /// Reachable from a root, or holding seats or their side logs.
     pub used: u32,
     /// Claimed by a partition's present owner, for use soon.
     pub pending: u32,
@@ -100,6 +100,7 @@ struct Verified {
 struct Holders {
     epochs: FxHashMap<PartitionId, u32>,
     reachable: FxHashMap<(SegmentCopy, u64), PartitionId>,
+    side_logs: FxHashMap<SegmentCopy, PartitionId>,
 }
 
 impl Report {
@@ -155,6 +156,8 @@ impl Report {
                     if holders.reachable.get(&segment) == Some(&partition) {
                         space.used += 1;
                         self.placements.insert((partition, member.0));
+                    } else if holders.side_logs.get(&segment.0) == Some(&partition) {
+                        space.used += 1;
                     } else if holders.epochs.get(&partition).is_some_and(|&now| epoch < now) {
                         space.orphaned += 1;
                     } else {
@@ -213,13 +216,19 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
         match link {
             Err(absence) if pool.layout().copies > 1 => report.absences.push(absence.to_string()),
             _ => {
+                let seated = pool.seated_on(member);
+                let (seats, _) = read_whole_seats(pool, member, &seated, Lane::Bulk).await?;
+                for (&id, seat) in seated.iter().zip(&seats) {
+                    holders.side_logs.extend(
+                        seat.and_then(|seat| Some((SegmentCopy { member, index: seat.side_log? }, id))),
+                    );
+                }
                 report.count_segments(
                     member,
                     all_headers(&segments, member).await?,
                     &holders,
                     pool.layout().copies,
                 );
-                let seats = read_seats(pool, member, &pool.seated_on(member), Lane::Bulk).await?;
                 seats.iter().filter(|seat| seat.is_none()).for_each(|_| report.count_bad_copy(member));
             }
         }
@@ -238,7 +247,8 @@ async fn verify_live(pool: &Pool, id: PartitionId, depth: Depth) -> Result<Verif
     let began = now();
     for _ in (0..).take_while(|&attempts| attempts < ATTEMPTS || began.elapsed() < PATIENCE) {
         let segments = &Segments::new(pool.clone());
-        let (root, mut invalid) = (read_root(pool, id).await?.0, None);
+        let ((root, seats), mut invalid) = (read_root(pool, id).await?, None);
+        bridged_writes(segments, id, &root, &seats).await?;
         match verify(segments, id, root, depth, &mut invalid).await {
             // A later checkpoint still points at the record, so it had not been freed when it was first read.
             damage if invalid.is_some_and(|location| suspects.contains(&location)) => return damage,

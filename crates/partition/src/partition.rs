@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
-use tenure_host::now;
+use tenure_host::{hooks, now};
 use tenure_pool::{Leases, Moment, PartitionId, Pool};
 
 use crate::authority::{Authority, Hearsay};
@@ -13,7 +13,7 @@ use crate::cycle::{Cleaner, MOST_CYCLES};
 use crate::expiry::PutOff;
 use crate::format::place::{Segment, SegmentCopy};
 use crate::index::Index;
-use crate::log::{History, Log, Readership};
+use crate::log::{Bridge, History, Log, Readership};
 use crate::segments::Segments;
 use crate::space::{Demand, Space};
 use crate::{Counters, Error, KeyHash, Limits, Pacer, Timing};
@@ -129,6 +129,7 @@ pub struct Partition {
     pub(crate) site: Rc<Site>,
     pub(crate) authority: Rc<Authority>,
     pub(crate) log: RefCell<Log>,
+    pub(crate) bridge: Bridge,
     pub(crate) history: History,
     pub(crate) index: RefCell<Index>,
     pub(crate) cleaner: RefCell<Cleaner>,
@@ -173,6 +174,7 @@ impl Partition {
     /// To be called about ten times a second.
     pub fn tend(self: &Rc<Self>) {
         self.tend_log();
+        self.tend_side_logs();
         self.tend_demand();
         self.tend_reading();
         self.tend_check();
@@ -199,6 +201,9 @@ impl Partition {
 
 impl Drop for Partition {
     fn drop(&mut self) {
+        if !self.authority.is_past_bridge() && !hooks::sabotaged("C65") {
+            self.bridge.leave_side_logs();
+        }
         self.authority.depose();
         self.segments().bad_copies.remove_owner(self.id);
     }

@@ -87,8 +87,12 @@ impl Pool {
 
     /// M5: after this long, a client's read or confirmation is also sent to another member.
     pub fn hedge_after(&self) -> Duration {
-        let usual = self.0.usual_sync.get();
-        usual.map_or(SECOND_CHOICE_AFTER, |usual| (2 * usual).clamp(SOONEST_HEDGE, SECOND_CHOICE_AFTER))
+        self.unusual_sync().clamp(SOONEST_HEDGE, SECOND_CHOICE_AFTER)
+    }
+
+    /// Few take this long, however loaded the pool or its network is.
+    pub fn unusual_sync(&self) -> Duration {
+        self.0.usual_sync.get().map_or(SECOND_CHOICE_AFTER, |usual| 2 * usual)
     }
 
     pub fn note_speeds(&self, slow: &[MemberId], usual_sync: Option<Duration>) {

@@ -19,7 +19,7 @@ pub type Level = u8;
 
 /// The oldest that this release serves. Earlier formats need a migration that stops the compute nodes.
 pub const OLDEST_LEVEL: Level = 4;
-const NEWEST_LEVEL: Level = 4;
+const NEWEST_LEVEL: Level = 5;
 
 /// The newest that this release reads. Tests of upgrades have a debug build stand for a later release.
 pub fn newest_level() -> Level {

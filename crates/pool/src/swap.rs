@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use tenure_host::hooks;
+use tenure_verbs::Link;
 
-use crate::{Lane, MemberId, Pool, PoolError};
+use crate::{Lane, LeaseId, MemberId, Pool, PoolError, STAMP_BYTES};
 
 /// How a CAS ended. Whichever it is, no copy of it can take effect later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,5 +50,15 @@ impl Pool {
             hooks::probe("pool: a lost CAS was superseded");
             return Ok(Swapped::Superseded);
         }
+    }
+}
+
+impl LeaseId {
+    /// Whether its stamp is still there once the mutations that `link` has been given so far have applied (S1). A read could pass
+    /// those, so this swaps the stamp for itself. It is queued at once.
+    pub fn stands_after(self, pool: &Pool, link: &Link) -> impl Future<Output = bool> + use<> {
+        let (address, stamp) = (pool.layout().lease_words().at(self.word), self.stamp.to_le_bytes());
+        let swap = link.cas(address, STAMP_BYTES, &stamp, Bytes::copy_from_slice(&stamp));
+        async { swap.await == Ok(true) }
     }
 }

@@ -8,9 +8,9 @@ pub fn probes() -> io::Result<BTreeSet<String>> {
     arguments_of("probe(")
 }
 
-/// Whether the probe marks a row of C8, or a step of a cut or a repair. Faults must strike at each of those.
+/// Whether the probe marks a row of C8, or a step of a cut, a bridge or a repair. Faults must strike at each of those.
 pub fn is_milestone(probe: &str) -> bool {
-    ["settle:", "cut:", "repair:"].iter().any(|area| probe.starts_with(area))
+    ["settle:", "cut:", "bridge:", "repair:"].iter().any(|area| probe.starts_with(area))
 }
 
 pub fn sabotages() -> io::Result<BTreeSet<String>> {

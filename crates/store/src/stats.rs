@@ -51,6 +51,7 @@ pub struct Stats {
     pub reappended_bytes: u64,
     /// Times that a log left a pair of memory nodes.
     pub cuts: u64,
+    pub bridged_batches: u64,
     pub checkpoints: u64,
     pub segments_freed: u64,
 
@@ -126,6 +127,7 @@ impl<O: Operation> Store<O> {
             relocated_bytes: written.relocated_bytes.get(),
             reappended_bytes: written.reappended_bytes.get(),
             cuts: written.cuts.get(),
+            bridged_batches: written.bridged_batches.get(),
             checkpoints: written.checkpoints.get(),
             segments_freed: written.segments_freed.get(),
             partitions: footprints.len() as u64,

@@ -88,8 +88,8 @@ impl Recovery {
         let replay = walk.map_or(self.ended, |walk| walk.replay);
         let log = Log::new(&replay, cursor);
         let partition = Partition::assemble(site, self.id, choice, self.checkpoint, &replay, log);
-        // It differs from the giver's only in rank, so nothing waits for it but what would free space (C11).
-        partition.authority.amend(|_| {});
+        // It means the same as the giver's, so nothing waits for it but what would free space (C11).
+        partition.authority.amend(|root| *root = root.after_its_bridge());
         site.space.watch_over(&partition, false);
         partition
     }

@@ -242,6 +242,14 @@ impl Partition {
     /// Passes the partition to the maker of `offer`, or to nobody. The caller has stopped answering for good and has
     /// no append or cycle running: whatever this returns, the seats may have changed (S3).
     pub async fn hand_over(&self, offer: Option<Offer>) -> Result<(), Error> {
+        // C63: the receiver looks at no side log.
+        if !hooks::sabotaged("C63.giver") {
+            timeout(GIVING, self.authority.await_past_bridge()).await;
+            if !self.authority.is_past_bridge() {
+                self.authority.depose();
+                return Err(Error::TimedOut("its log to catch up"));
+            }
+        }
         // M3: nothing may land on an open run once the receiver has read it.
         let began = now();
         while self.log.borrow().markings > 0 && self.authority.has_open_run() {

@@ -14,6 +14,7 @@ use tenure_host::{Instant, Signal, hooks, now, timeout};
 use tenure_pool::{Health, Lease, Leases, Level, Members, Moment, OLDEST_LEVEL, PartitionId, Pool};
 
 use super::Hearsay;
+use super::bridging::{Bridging, OwnSideLog};
 use super::quorum::Held;
 use crate::format::opening::Opening;
 use crate::format::root::{LogPosition, Rank, Root, Run, SeatName};
@@ -28,6 +29,7 @@ pub(super) struct Place {
     pub held: Option<Held>,
     /// The latest of this worker's roots that the seat has acknowledged.
     pub acknowledged: Option<Rank>,
+    pub side_log: OwnSideLog,
 }
 
 pub(crate) struct Authority {
@@ -50,7 +52,8 @@ pub(crate) struct Authority {
     root: Cell<Root>,
     counted: Cell<Option<Rank>>,
     /// Of the latest root that counts.
-    level: Cell<Level>,
+    pub(super) level: Cell<Level>,
+    pub(super) bridging: Cell<Bridging>,
     saved: Cell<LogPosition>,
     is_deposed: Cell<bool>,
     /// Notified of any change to these.
@@ -92,6 +95,7 @@ impl Authority {
             root: root.into(),
             counted: Cell::default(),
             level: OLDEST_LEVEL.into(),
+            bridging: Cell::default(),
             saved: saved.into(),
             is_deposed: Cell::default(),
             changed: Signal::default(),

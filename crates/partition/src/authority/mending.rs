@@ -15,8 +15,9 @@ use tenure_pool::{Lane, MemberId, PartitionId, Pool};
 use super::quorum::{Held, Sighting, choose, greatest_epoch, greatest_root, named_by, possible_seats};
 use crate::format::root::{Rank, Root, SeatName, SeatNames};
 use crate::format::seat::{Bid, OFFER_AT, OFFER_BYTES, Promise, Seat, encode_offer};
-use crate::segments::RETRY_PAUSE;
-use crate::{Error, Site};
+use crate::log::bridged_writes;
+use crate::segments::{RETRY_PAUSE, Segments};
+use crate::{Error, Site, Write};
 
 /// The high half of the command's tokens. A worker that draws it by chance only delays its heir.
 const MENDING: u64 = u32::from_be_bytes(*b"MEND") as u64;
@@ -102,6 +103,15 @@ impl Site {
 impl SeizedSeats {
     /// The rest are left for changes of owner.
     pub const LAST_EPOCH: u32 = u32::MAX - (1 << 24);
+
+    /// C62: what is left of an open bridge. If the seats cannot tell whether it has closed, its entries may be older than the log.
+    pub async fn bridged_writes(&mut self, segments: &Segments) -> Result<Vec<Write>, Error> {
+        if choose(&segments.pool, &self.held).is_none() {
+            self.root = self.root.after_its_bridge();
+            return Ok(Vec::new());
+        }
+        bridged_writes(segments, self.id, &self.root, &self.held).await
+    }
 
     /// Makes its root the choice of every seat, as no worker may (C4), and returns what an owner starts from.
     pub async fn make_trusted(self, pool: &Pool) -> Result<(Bid, Root, Vec<Held>), Error> {

@@ -7,8 +7,10 @@
 //! - `held` is what the owner then has, and `upkeep` keeps each seat up to date with it.
 //! - `moving` takes a seat to another memory node.
 //! - `suspension` does without a seat whose memory node has stopped, if `hearsay` agrees.
+//! - `bridging` keeps the seats still while they stand in for the log.
 //! - `mending` takes the seats for `accept-loss`, when they cannot decide.
 
+mod bridging;
 mod following;
 mod handover;
 mod hearsay;
@@ -24,10 +26,12 @@ mod takeover;
 mod upkeep;
 mod witnesses;
 
+pub(crate) use self::bridging::BRIDGES;
 pub use self::handover::{Intent, Offer, Offering};
 pub(crate) use self::hearsay::Hearsay;
 pub(crate) use self::held::Authority;
+pub(crate) use self::inspect::read_whole_seats;
 pub use self::inspect::{SeatState, read_seats};
 pub(crate) use self::mending::SeizedSeats;
-pub(crate) use self::quorum::{Sighting, can_trust, greatest_epoch, greatest_root, read_root};
+pub(crate) use self::quorum::{Held, Sighting, can_trust, greatest_epoch, greatest_root, read_root};
 pub(crate) use self::recovery::Recovery;

@@ -55,7 +55,7 @@ impl Authority {
         let next = self.next_move(&root);
         self.has_move_due.set(next.is_some());
         self.review_suspension();
-        let next = next.filter(|_| self.root().suspension.is_none());
+        let next = next.filter(|_| self.root().suspension.is_none() && !self.keeps_seats_still());
         let incoming = next.map(|(_, new)| new);
         if self.incoming.replace(incoming) != incoming {
             self.changed.notify();

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::try_join;
 use tenure_cache::Shortcuts;
 use tenure_host::{hooks, timeout};
 use tenure_pool::{Health, Lane, MemberId, PartitionId, Pool};
@@ -16,7 +17,8 @@ use crate::format::root::{LogPosition, Root};
 use crate::format::seat::Bid;
 use crate::index::{Checkpoint, Index, Inherited, Tail};
 use crate::log::{
-    History, Log, LoneBatches, Replay, Settled, Walk, Write, can_settle, longest, read_open_run, settle,
+    History, Log, LoneBatches, Replay, Settled, Walk, Write, bridged_writes, can_settle, longest,
+    newest_of_each_key, read_open_run, settle,
 };
 use crate::segments::Segments;
 use crate::space::Purpose;
@@ -49,6 +51,7 @@ impl Site {
             sightings.iter().filter(|seen| seen.seat.promise.bid.epoch == greatest_epoch(&sightings));
         latest.any(|seen| seen.seat.promise.lease.map(|lease| lease.word) != self.leases.cell())
             || Recovery::read_ahead(&self.segments, id, root).await.is_ok()
+                && bridged_writes(&self.segments, id, &root, &sightings).await.is_ok()
     }
 
     /// Whether this worker could take the partition, read a copy of each of its segments, and write.
@@ -135,13 +138,17 @@ impl Recovery {
     ) -> Result<Rc<Partition>, Error> {
         // C18: a repair may have ended on the last owner's word that it writes to a member no more.
         site.segments.pool.hear_of_departures(choice.1.check.departures).await?;
-        let (checkpoint, Settled { replay, cursor, lone, untrusted_end }) =
-            Recovery::settle(loaded, &site.segments, id, choice.0, choice.1).await?;
+        let settling = Recovery::settle(loaded, &site.segments, id, choice.0, choice.1);
+        let ((checkpoint, Settled { replay, cursor, lone, untrusted_end }), bridged) =
+            try_join(settling, bridged_writes(&site.segments, id, &choice.1, &choice.2)).await?;
         let unasked = unasked_members(&site.segments.pool, &choice, untrusted_end);
+        let choice = (choice.0, choice.1.after_its_bridge(), choice.2);
         let partition = Partition::assemble(site, id, choice, checkpoint, &replay, Log::new(&replay, cursor));
         let first_root = async {
-            if partition.begin_with(lone.as_ref(), unasked).await? {
+            if partition.begin_with(lone.as_ref(), &bridged, unasked).await? {
                 return Ok(());
+            } else if !bridged.is_empty() {
+                return Err(Error::NO_ROOM);
             }
             let rank = match lone {
                 None => {
@@ -209,6 +216,7 @@ impl Partition {
     async fn begin_with(
         self: &Rc<Self>,
         lone: Option<&LoneBatches>,
+        bridged: &[Write],
         unasked: BTreeMap<MemberId, Option<LogPosition>>,
     ) -> Result<bool, Error> {
         let (mut members, mut partings) = (Vec::new(), Vec::new());
@@ -223,7 +231,8 @@ impl Partition {
                 None => self.leave_alone(member).await?,
             }
         }
-        if (lone.is_some() || !partings.is_empty()) && self.append_again(lone, partings).await? {
+        let owes = lone.is_some() || !bridged.is_empty() || !partings.is_empty();
+        if owes && self.append_again(lone, bridged, partings).await? {
             return Ok(true);
         }
         for member in members {
@@ -249,6 +258,7 @@ impl Partition {
     async fn append_again(
         self: &Rc<Self>,
         lone: Option<&LoneBatches>,
+        bridged: &[Write],
         partings: Vec<Write>,
     ) -> Result<bool, Error> {
         let lone_bytes = lone.map_or(0, LoneBatches::bytes);
@@ -258,6 +268,10 @@ impl Partition {
                 hooks::probe("authority: an heir appended again what had one copy");
                 writes = lone.read(self.segments(), self.id).await?;
             }
+            if !bridged.is_empty() {
+                hooks::probe("settle: an heir appended what was bridged");
+                writes = newest_of_each_key(writes.iter().chain(bridged)).into_iter().cloned().collect();
+            }
             // An earlier heir's parting may be among those, and it stands.
             for parting in partings {
                 if !writes.iter().any(|write| write.hash.is_hidden && write.key == parting.key) {
@@ -265,12 +279,13 @@ impl Partition {
                 }
             }
             // Values would not give back what they took of the reserve, which has a segment for each partition.
+            // What was bridged is no larger, and has nowhere else to be kept.
             let is_small = lone_bytes <= self.segments().geometry.segment_bytes / 2;
             let is_relief = is_small || writes.iter().all(|write| write.value.is_none());
             let purpose = if is_relief { Purpose::Relief } else { Purpose::Settling };
             self.append_for(purpose, &writes, ROOM_PATIENCE, |_| false).await
         });
-        let is_large = lone_bytes > LARGE_BATCH;
+        let is_large = lone_bytes > LARGE_BATCH && bridged.is_empty();
         let outcome = match timeout(LARGE_BATCH_PATIENCE, &mut appending).await {
             Some(outcome) => outcome,
             None if is_large && !self.authority.has_own_root() => return Ok(false),
@@ -292,6 +307,7 @@ impl Partition {
         log: Log,
     ) -> Rc<Partition> {
         let index = Index {
+            bridged: Default::default(),
             tail: Tail::default(),
             inherited: Inherited::new(replay.committed()).into(),
             checkpoint: checkpoint.into(),
@@ -304,6 +320,7 @@ impl Partition {
             site: site.clone(),
             authority: Authority::new(site, id, choice, replay.position),
             log: log.into(),
+            bridge: Default::default(),
             history,
             index: index.into(),
             cleaner: Default::default(),

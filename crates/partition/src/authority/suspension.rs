@@ -43,6 +43,7 @@ impl Authority {
             return;
         };
         let next = match root.suspension {
+            None if self.keeps_seats_still() => return,
             None => self
                 .seat_to_suspend(&root)
                 .map(|seat| Suspension { seat, is_firm: hooks::sabotaged("C14.firm") }),

@@ -27,7 +27,7 @@ impl Authority {
         if self.places.borrow().iter().any(|place| place.name == name) {
             return;
         }
-        self.places.borrow_mut().push(Place { name, held: None, acknowledged: None });
+        self.places.borrow_mut().push(Place { name, held: None, acknowledged: None, side_log: None });
         let authority = self.clone();
         spawn(async move {
             let is_gone = || authority.places.borrow().iter().all(|place| place.name != name);
@@ -92,6 +92,7 @@ impl Authority {
             } else {
                 Seat { root: self.own_root().filter(|_| self.follows(&old)).or(kept.root), ..kept }
             };
+            let new = Seat { side_log: self.side_log_for(&old, new.root), ..new };
             if new == old.seat {
                 return Ok(());
             }
@@ -143,6 +144,14 @@ impl Authority {
     async fn root_to_trust(&self, untrusted: &Sighting) -> Result<Option<Root>, PoolError> {
         let (pool, name) = (self.pool(), untrusted.name);
         let Some(root) = self.own_root() else { return Ok(None) };
+        if self.keeps_seats_still() {
+            hooks::probe("bridge: a seat's trust waited for it");
+            // C64: no root could close the bridge, but a takeover can go by all three seats.
+            if root.seats.iter().filter_map(|name| self.voter(name)).count() < pool.majority() {
+                self.depose();
+            }
+            return Ok(None);
+        }
         let Some(mut others) = self.vouchers(untrusted, &root) else { return Ok(None) };
         let needs_naming = root.seats.contains(name) && pool.majority() > 1 && !untrusted.is_fresh();
         if needs_naming && !root.names_boot(name, untrusted.boot) {
@@ -170,7 +179,7 @@ impl Authority {
         }
         self.leave_other_boots(untrusted);
         // The others have vouched for these seats only.
-        Ok(self.own_root().filter(|latest| latest.seats == root.seats))
+        Ok(self.own_root().filter(|latest| latest.seats == root.seats && !self.keeps_seats_still()))
     }
 
     /// C4: an heir that finds this seat trusted may not reach the other copy, so it must have no run to settle here.

@@ -14,12 +14,13 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::recover;
 use crate::format::header::{HEADER_BYTES, Header};
-use crate::format::place::StoredLocation;
+use crate::format::place::{SegmentCopy, StoredLocation};
 use crate::format::record::{Kind, Record};
 use crate::format::root::{LogPosition, Rank, Root};
 use crate::format::seat::{Seat, WORD_BYTES};
+use crate::geometry::Geometry;
 use crate::index::Inherited;
-use crate::log::Write;
+use crate::log::{Write, entries_in};
 use crate::segments::Segments;
 use crate::{Error, Partition, Value};
 
@@ -67,8 +68,12 @@ impl Parting {
         Parting::read_from_bytes(bytes).ok().filter(|it| it.incarnation.get() == pool.incarnation(member))
     }
 
-    /// Beside the owner. A partition that recorded none has gone on from its present root.
-    pub async fn read(segments: &Segments, id: PartitionId, member: MemberId) -> Result<Parting, Error> {
+    /// Beside the owner, and with whether it was recorded. A partition that recorded none has gone on from its present root.
+    pub async fn read(
+        segments: &Segments,
+        id: PartitionId,
+        member: MemberId,
+    ) -> Result<(Parting, bool), Error> {
         let (pool, key) = (&segments.pool, key_of(member));
         let hash = segments.geometry.hash(&key, true).filed;
         recover(segments, id, async |recovery| {
@@ -90,7 +95,10 @@ impl Parting {
                     break;
                 }
             }
-            Ok(recorded.unwrap_or_else(|| Parting::new(pool, member, recovery.root, None)))
+            Ok((
+                recorded.unwrap_or_else(|| Parting::new(pool, member, recovery.root, None)),
+                recorded.is_some(),
+            ))
         })
         .await
     }
@@ -105,13 +113,26 @@ pub(super) struct OwnDisk<'a> {
 }
 
 impl OwnDisk<'_> {
-    /// Whether it knows of a later run than the partition went on from, or has more of that one. `None` if it cannot be read yet.
-    pub fn is_ahead_of(&self, id: PartitionId, parting: Parting) -> Option<bool> {
+    /// Whether it knows of a later run than the partition went on from, has more of that one, or has a bridge that the heir may
+    /// have missed. `None` if it cannot be read yet.
+    pub fn is_ahead_of(&self, id: PartitionId, (parting, is_recorded): (Parting, bool)) -> Option<bool> {
         let seat = self.read(self.pool.layout().seat_address(&self.seat_pages, id), WORD_BYTES)?;
         let adopted = Rank { epoch: parting.epoch.get(), sequence: parting.sequence.get() };
         let is_later = |own: Root| own.rank > adopted && own.run.start.generation != parting.run.get();
-        if Seat::read(self.pool, &seat, id).and_then(|seat| seat.root).is_some_and(is_later) {
+        let Seat { root, side_log, .. } = Seat::read(self.pool, &seat, id).unwrap_or_default();
+        if root.is_some_and(is_later) {
             return Some(true);
+        }
+        if let Some((root, index)) =
+            root.filter(|own| is_recorded && own.rank.epoch >= adopted.epoch).zip(side_log)
+        {
+            let (layout, copy) = (self.pool.layout(), SegmentCopy { member: self.member, index });
+            let bytes = self.read(self.pool.segment_address(self.member, index), layout.segment_bytes)?;
+            if entries_in(&Geometry::new(layout), id, &root, copy, &bytes)
+                .is_none_or(|entries| entries.batches > 0)
+            {
+                return Some(true);
+            }
         }
         let Some(end) = parting.end.get() else { return Some(false) };
         let copy = end.segment.copy_on(self.member).expect("C28: the run had a copy here");

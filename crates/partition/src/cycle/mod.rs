@@ -234,6 +234,7 @@ impl Partition {
 
     /// The exact number of visible keys, counting those that have expired but are not yet deleted.
     pub async fn key_count(&self) -> Result<u64, Error> {
+        self.await_bridged().await?;
         self.despite_cleaning(async || {
             let snapshot = self.snapshot();
             if snapshot.records == 0 {

@@ -12,6 +12,7 @@ pub mod record;
 pub mod reserve;
 pub mod root;
 pub mod seat;
+pub mod side_log;
 
 use tenure_pool::{Level, Pool, STAMP_BYTES};
 use xxhash_rust::xxh3::xxh3_64_with_seed;

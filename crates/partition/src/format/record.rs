@@ -44,9 +44,10 @@ pub enum Kind {
     Manifest,
     Opening,
     Contents,
+    Entry,
 }
 
-const KINDS: [Kind; 8] = [
+const KINDS: [Kind; 9] = [
     Kind::Value,
     Kind::Tombstone,
     Kind::Marker,
@@ -55,6 +56,7 @@ const KINDS: [Kind; 8] = [
     Kind::Manifest,
     Kind::Opening,
     Kind::Contents,
+    Kind::Entry,
 ];
 
 /// Which part of a value a record holds, when the value takes several. Each repeats the key, so the index

@@ -188,6 +188,8 @@ pub struct Root {
     /// The last. Its first record leads to the one before.
     pub run: Run,
     pub check: CopyCheck,
+    /// C63: the number of the one bridge whose entries count.
+    pub bridge: u32,
 }
 
 /// Boot ids are random.
@@ -208,6 +210,7 @@ impl Root {
             replay: LogPosition::NOWHERE,
             run: Run { start: Segment::NONE, boots: [0; 2], end: Some(LogPosition::NOWHERE) },
             check: CopyCheck::default(),
+            bridge: 0,
         }
     }
 
@@ -269,11 +272,13 @@ pub(super) struct StoredRoot {
     /// Zero in a root of format 3, as is all that follows.
     departures: U16,
     admitted: [U64; 3],
+    /// Zero below level 5.
+    bridge: U32,
 }
 
 impl From<Root> for StoredRoot {
     fn from(
-        Root { rank, seats, suspension, admitted, manifest, replay, run, check, .. }: Root,
+        Root { rank, seats, suspension, admitted, manifest, replay, run, check, bridge, .. }: Root,
     ) -> StoredRoot {
         let suspension = suspension.map_or(0, |Suspension { seat, is_firm }| {
             let position =
@@ -301,6 +306,7 @@ impl From<Root> for StoredRoot {
             counts: check.counts().into(),
             departures: check.departures.into(),
             admitted: admitted.map(Into::into),
+            bridge: bridge.into(),
             lack: U16::new(
                 if check.has_lone_batch { LONE_BATCH } else { 0 }
                     | suspension
@@ -334,6 +340,7 @@ impl Root {
             seats: SeatNames(seats),
             suspension: suspended.map(|at| Suspension { seat: seats[at], is_firm: lack & FIRM != 0 }),
             admitted: stored.admitted.map(U64::get),
+            bridge: stored.bridge.get(),
             manifest: stored.manifest.get(),
             replay: LogPosition {
                 run: stored.replay_run.get(),

@@ -48,6 +48,8 @@ pub struct Seat {
     pub root: Option<Root>,
     /// The boot in which it was made trusted. Zero once an owner has found that it no longer is.
     pub boot: u128,
+    /// The index of its side log, which is on the same memory node.
+    pub side_log: Option<u32>,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -83,7 +85,8 @@ struct StoredSeat {
     promise: StoredPromise,
     boot: U128,
     root: StoredRoot,
-    unused: [u8; 8],
+    /// One more than the index. Zero for none, as it is below level 5.
+    side_log: U32,
     check: U64,
 }
 
@@ -106,7 +109,7 @@ impl Seat {
             promise: StoredPromise::new(self.promise),
             boot: self.boot.into(),
             root: self.root.map_or_else(StoredRoot::new_zeroed, Into::into),
-            unused: [0; _],
+            side_log: self.side_log.map_or(0, |index| index + 1).into(),
             check: U64::ZERO,
         };
         sign(stored.as_mut_bytes(), partition.into());
@@ -135,6 +138,7 @@ impl Seat {
             promise: stored.promise.get(),
             root: (stored.has_root != 0).then(|| Root::from_stored(&stored.root, stored.version)),
             boot: stored.boot.get(),
+            side_log: stored.side_log.get().checked_sub(1),
         })
     }
 }

@@ -50,6 +50,7 @@ impl Window {
 impl Partition {
     /// About `count` visible keys whose hashes are at least `from_hash`, and the hash to go on from, if any.
     pub async fn list(&self, from_hash: u32, count: usize) -> Result<(Vec<Listed>, Option<u32>), Error> {
+        self.await_bridged().await?;
         let (mut listed, next_hash) = self.list_records(from_hash, count).await?;
         let unsure =
             listed.iter_mut().filter(|listed| !Lifetime::ends_with_record(listed.kind, listed.end_ms));

@@ -84,7 +84,7 @@ impl Partition {
         match index.nominate(hash, key) {
             Nomination::Deleted => false,
             Nomination::Tail(pointers) => pointers.iter().any(|&pointer| is_it(log.chain.locate(pointer))),
-            Nomination::Inherited(_) => true,
+            Nomination::Bridged(_) | Nomination::Inherited(_) => true,
             Nomination::Checkpoint => index.checkpoint.pages_of(hash).any(in_page),
         }
     }
@@ -98,6 +98,12 @@ impl Lookup<'_> {
             let locate = |pointer: Pointer| log.chain.locate(pointer);
             let nomination = index.nominate(self.hash, self.key);
             let logged: Locations = match nomination {
+                Nomination::Bridged(write) => {
+                    return Ok((
+                        write.value.clone().map_or(Verdict::Deleted, Verdict::Present),
+                        Served::Tail,
+                    ));
+                }
                 Nomination::Deleted => return Ok((Verdict::Deleted, Served::Tail)),
                 Nomination::Tail(pointers) => pointers.iter().copied().map(locate).collect(),
                 Nomination::Inherited(records) => {

@@ -1,10 +1,12 @@
-//! The owner's index, in three layers. The newest that knows a key decides (S5):
+//! The owner's index, in four layers. The newest that knows a key decides (S5):
 //!
-//! 1. the [`Tail`]: what this owner wrote since the checkpoint, by full key;
-//! 2. the [`Inherited`] records that earlier owners wrote since the checkpoint, by hash;
-//! 3. the [`Checkpoint`]'s pages, by hash, with shortcuts into those that are not in memory.
+//! 1. what is [`Bridged`], while the log is behind;
+//! 2. the [`Tail`]: what this owner wrote since the checkpoint, by full key;
+//! 3. the [`Inherited`] records that earlier owners wrote since the checkpoint, by hash;
+//! 4. the [`Checkpoint`]'s pages, by hash, with shortcuts into those that are not in memory.
 
 mod absence;
+mod bridged;
 mod checkpoint;
 mod inherited;
 mod listing;
@@ -18,6 +20,7 @@ mod verdict;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bridged::Bridged;
 pub(crate) use checkpoint::{Checkpoint, PAGES_AT_ONCE};
 pub(crate) use inherited::Inherited;
 pub use listing::Listed;
@@ -32,13 +35,14 @@ pub(crate) use verdict::{Order, Verdict, judge};
 
 use crate::format::footer::Listing;
 use crate::format::place::Pointer;
-use crate::{Error, Partition, Timing};
+use crate::{Error, Partition, Timing, Write};
 
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
 /// A cycle holds about 25 bytes for each key of its partition. Only a hash tag can put this many in one.
 pub const MOST_KEYS: u64 = 12_000_000;
 
 pub(crate) struct Index {
+    pub bridged: Bridged,
     pub tail: Tail,
     pub inherited: Rc<Inherited>,
     pub checkpoint: Rc<Checkpoint>,
@@ -48,6 +52,7 @@ pub(crate) struct Index {
 
 /// The newest layer that may know a key. The pointers are into the log's chain.
 enum Nomination<'a> {
+    Bridged(&'a Write),
     Deleted,
     /// Surely the key's value: one pointer for each fragment.
     Tail(&'a [Pointer]),
@@ -66,6 +71,9 @@ impl Index {
     /// Most lookups need not fetch the key.
     #[inline(always)]
     fn nominate_by<'a>(&self, hash: u32, key: impl Fn() -> &'a [u8]) -> Nomination<'_> {
+        if let Some(write) = self.bridged.find(hash, &key) {
+            return Nomination::Bridged(write);
+        }
         match self.tail.find(hash, key) {
             Some(newest) if newest.deleted => Nomination::Deleted,
             Some(newest) => Nomination::Tail(newest.pointers),
@@ -104,7 +112,7 @@ impl Partition {
     }
 
     pub fn footprint(&self) -> Footprint {
-        let Index { tail, inherited, checkpoint, shortcuts } = &*self.index.borrow();
+        let Index { tail, inherited, checkpoint, shortcuts, .. } = &*self.index.borrow();
         Footprint {
             keys: checkpoint.manifest.keys.visible.into(),
             hidden_keys: checkpoint.manifest.keys.hidden.into(),

@@ -112,6 +112,7 @@ impl Partition {
 
     /// A batch enters the index all at once, so no transaction is pinned in part.
     async fn pin(self: &Rc<Self>, id: u64) -> Result<(), Error> {
+        self.await_bridged().await?;
         let (mut pin, pinned_at) = {
             let (index, log) = (self.index.borrow(), self.log.borrow());
             let pins = &mut self.cleaner.borrow_mut().pins;

@@ -94,7 +94,7 @@ impl Partition {
             Nomination::Deleted => Said::Absent(Served::Tail),
             Nomination::Tail(&[pointer]) => Said::Logged(pointer),
             Nomination::Inherited(&[(slot, listing), ..]) => Said::Logged(listing.pointer(slot)),
-            Nomination::Tail(_) | Nomination::Inherited(_) => Said::Unsure,
+            Nomination::Bridged(_) | Nomination::Tail(_) | Nomination::Inherited(_) => Said::Unsure,
             Nomination::Checkpoint => match index.checkpoint.pages_of(hash) {
                 pages if pages.len() == 1 => {
                     index.checkpoint.prefetch_page(pages.start, hash);

@@ -53,7 +53,7 @@ pub(crate) struct Tail {
 }
 
 /// A filed hash has zeros at the bottom, where the table takes its bucket from.
-fn spread(hash: u32) -> u64 {
+pub(super) fn spread(hash: u32) -> u64 {
     u64::from(hash).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(24)
 }
 

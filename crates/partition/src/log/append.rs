@@ -8,13 +8,12 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use tenure_host::{Instant, hooks, latest_reading, now, sleep, spawn};
-use tenure_pool::{Lane, SECOND_CHOICE_AFTER};
+use tenure_pool::Lane;
 use tenure_verbs::Link;
 
 use super::Write;
 use super::encode::Encoded;
 use super::layout::lay_out;
-use super::overlap::Sent;
 use crate::authority::Authority;
 use crate::format::opening::FIRST_BATCH_AT;
 use crate::format::place::Segment;
@@ -22,10 +21,10 @@ use crate::format::record::Marker;
 use crate::format::root::{Rank, Run};
 use crate::segments::{Cursor, Piece, RETRY_PAUSE, Writing, Written};
 use crate::space::{Claimed, Purpose};
-use crate::{Error, Partition, Site};
+use crate::{Error, Partition};
 
 /// How long an unsent batch may wait for space, for a checkpoint or for its seats.
-const PATIENCE: Duration = Duration::from_secs(1);
+pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 /// A batch may fill this many segments, times the share of its memory nodes that is free.
 const BATCH_SEGMENTS: f32 = 24.0;
 /// That share comes from samples, which are older than this anyway.
@@ -50,11 +49,11 @@ impl Attempt {
     }
 }
 
-impl Site {
-    /// S200: a batch that has been [sent](Partition::send_now) for this long is late, and must be left to [`Partition::append`].
-    pub fn lateness(&self) -> Duration {
-        SECOND_CHOICE_AFTER
-    }
+/// A batch that both copies have, and that has yet to be published.
+pub(super) struct Saved {
+    pub encoded: Encoded,
+    /// C11: no sweep takes the new segments before the index reaches them.
+    _linked: Vec<Claimed>,
 }
 
 pub(super) fn purpose_of(has_puts: bool) -> Purpose {
@@ -133,6 +132,21 @@ impl Partition {
         room_patience: Duration,
         committed: impl FnMut(&Write) -> bool,
     ) -> Result<(), Error> {
+        if self.bridge.has_side_logs() {
+            return Box::pin(self.append_or_bridge(purpose, writes, room_patience, committed)).await;
+        }
+        let saved = self.save(purpose, writes, room_patience).await;
+        self.end_append(purpose, writes, saved.as_ref().map(|saved| &saved.encoded), committed);
+        saved.map(drop)
+    }
+
+    /// Its outcome must go to [`Self::end_append`] at once.
+    pub(super) async fn save(
+        self: &Rc<Self>,
+        purpose: Purpose,
+        writes: &[Write],
+        room_patience: Duration,
+    ) -> Result<Saved, Error> {
         let deadline = now() + PATIENCE.min(room_patience);
         let mut attempt = Attempt { purpose, is_in_doubt: false, closed_by: None, deadline };
         assert!(!self.log.borrow().is_appending, "one batch is appended at a time");
@@ -140,24 +154,32 @@ impl Partition {
         let saved = loop {
             let outcome = self.try_append(writes, &mut attempt).await;
             attempt.settle(&self.authority);
+            // C61: under a bridge the batch is in side logs too, and may have been acknowledged.
+            let is_bridged = self.authority.is_bridging();
+            let is_in_doubt = attempt.is_in_doubt || is_bridged && !hooks::sabotaged("C61.refused");
             match outcome {
                 Ok(Some(saved)) => break Ok(saved),
-                Ok(None) if attempt.is_in_doubt || now() < attempt.deadline => {}
+                Ok(None) if is_in_doubt || now() < attempt.deadline => {}
                 Ok(None) => break Err(Error::TimedOut("memory nodes that keep answering")),
-                Err(Error::Deposed | Error::InDoubt) if attempt.is_in_doubt => break Err(Error::InDoubt),
-                Err(_) if attempt.is_in_doubt => sleep(RETRY_PAUSE).await,
+                Err(Error::Deposed | Error::InDoubt) if is_in_doubt => break Err(Error::InDoubt),
+                Err(error) if is_in_doubt => {
+                    if is_bridged && error.is_lack_of_room() {
+                        attempt.purpose = Purpose::Relief;
+                    }
+                    sleep(RETRY_PAUSE).await
+                }
                 Err(error) => break Err(error),
             }
-            if attempt.is_in_doubt {
+            if is_in_doubt {
                 attempt.deadline = now() + PATIENCE;
             }
         };
+        self.bridge.end_holdup();
         assert!(
             !attempt.is_in_doubt || matches!(saved, Ok(_) | Err(Error::InDoubt)),
             "S3: a batch that an heir may find is not reported as refused"
         );
-        self.end_append(purpose, writes, saved.as_ref().map(|(encoded, _linked)| encoded), committed);
-        saved.map(drop)
+        saved
     }
 
     #[inline]
@@ -190,13 +212,13 @@ impl Partition {
         self: &Rc<Self>,
         writes: &[Write],
         attempt: &mut Attempt,
-    ) -> Result<Option<(Encoded, Vec<Claimed>)>, Error> {
+    ) -> Result<Option<Saved>, Error> {
         let (segments, authority) = (self.segments(), &self.authority);
-        let sent = self.log.borrow_mut().overlap.sent.pop_front();
-        if let Some(Sent { encoded, writing }) = sent {
-            let written = writing.outcome(segments.pool.clone()).await;
+        let sent = self.log.borrow_mut().overlap.sent.pop_front().map(|sent| (sent.encoded, sent.writing));
+        if let Some((encoded, writing)) = sent {
+            let written = self.await_copies(writing).await;
             let is_saved = self.extend_run(&encoded, written, &mut Vec::new(), attempt)?;
-            return Ok(is_saved.then_some((encoded, Vec::new())));
+            return Ok(is_saved.then_some(Saved { encoded, _linked: Vec::new() }));
         }
         if !authority.may_send() {
             Box::pin(authority.await_sending(now() + PATIENCE)).await?;
@@ -218,7 +240,8 @@ impl Partition {
         // S10: frees repay the reserve first, so a free segment shows that puts take nothing from it.
         let wanted = needed.max((is_puts && self.borrowed_log_segment().is_some()).into());
         if self.log.borrow().spares.len() < wanted || is_paced && self.tail_is_at_limit() {
-            Box::pin(self.make_room(wanted, attempt.purpose, attempt.deadline)).await?;
+            Box::pin(self.watch_for_holdup(self.make_room(wanted, attempt.purpose, attempt.deadline)))
+                .await?;
             self.close_run_if_unfit();
             if self.log.borrow().spares.len() < needed || self.open_cursor().is_some() != open.is_some() {
                 return Ok(None);
@@ -255,12 +278,12 @@ impl Partition {
                 if encoded.pieces.len() == 1 {
                     self.log.borrow_mut().overlap.add(&encoded);
                 }
-                let written = self.send(&encoded, &links).outcome(segments.pool.clone()).await;
+                let written = self.await_copies(self.send(&encoded, &links)).await;
                 self.extend_run(&encoded, written, &mut fresh, attempt)?
             }
             Some(_) => Box::pin(self.open_run(&encoded, &links, &mut fresh, attempt)).await?,
         };
-        Ok(is_saved.then_some((encoded, fresh)))
+        Ok(is_saved.then_some(Saved { encoded, _linked: fresh }))
     }
 
     #[inline]
@@ -269,6 +292,16 @@ impl Partition {
         let writing = self.segments().start_writing(self.id, &encoded.pieces, links);
         self.authority.confirm(self.segments().pool.moment());
         writing
+    }
+
+    async fn await_copies(&self, writing: Writing) -> Written {
+        self.bridge.end_holdup();
+        let note_last = |member, since: Instant| {
+            // A follower is looked at only once those ahead of it are saved, and its first answer may have just come.
+            let is_recent = since.elapsed() < 2 * self.site.lateness();
+            self.bridge.note_holdup(member, if is_recent { since } else { now() });
+        };
+        writing.outcome(self.segments().pool.clone(), note_last).await
     }
 
     /// For the oldest batch, once both copies have it. C7: not if a root has closed the run meanwhile, before this batch.
@@ -325,7 +358,7 @@ impl Partition {
         fresh: &mut [Claimed],
         attempt: &mut Attempt,
     ) -> Result<bool, Error> {
-        let writing = self.send(encoded, links).outcome(self.segments().pool.clone());
+        let writing = self.await_copies(self.send(encoded, links));
         hooks::probe("cut: a new run's first record was sent");
         let is_saved = hooks::sabotaged("C7.early") || writing.await == Written::Saved;
         // C13: a copy that has restarted since it answered may have been checked already.

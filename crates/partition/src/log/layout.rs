@@ -8,7 +8,7 @@ use super::Write;
 use crate::expiry::review_at_ms;
 use crate::format::footer::Footer;
 use crate::format::header::HEADER_BYTES;
-use crate::format::record::{Fragment, Head, Kind};
+use crate::format::record::{Fragment, Head};
 use crate::geometry::Geometry;
 
 /// Most batches have one write or two.
@@ -42,18 +42,7 @@ pub(super) fn lay_out<'a>(
     let mut steps = Steps::with_capacity(writes.len());
     let mut opens_segment = false;
     for (position, write) in writes.iter().enumerate() {
-        let (whole, total) = match &write.value {
-            Some(value) => (
-                Head {
-                    value_kind: value.kind,
-                    deadline_ms: value.deadline_ms,
-                    ..Head::new(Kind::Value, &write.key)
-                },
-                value.bytes.len(),
-            ),
-            None => (Head::new(Kind::Tombstone, &write.key), 0),
-        };
-        let whole = Head { is_hidden: write.hash.is_hidden, ..whole };
+        let (whole, total) = (write.head(), write.bytes().len());
         let (mut done, mut version) = (0, None);
         loop {
             let room = geometry.segment_bytes.saturating_sub(offset + Footer::room(listed + 1));

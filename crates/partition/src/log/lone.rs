@@ -13,7 +13,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_host::{hooks, sleep, spawn};
 use tenure_pool::{Lane, MemberId, PartitionId};
 
-use super::{Key, Log, Replay, Write};
+use super::{Key, Log, Replay, Write, newest_of_each_key};
 use crate::format::header::HEADER_BYTES;
 use crate::format::place::{Location, Place, Segment};
 use crate::format::record::{self, Kind, MARKER_BYTES, Record};
@@ -97,14 +97,12 @@ impl LoneBatches {
             writes.last_mut().expect("a batch starts with a key's first record").1.extend_from_slice(part);
             segments.counters.reappended_bytes.update(|total| total + part.len() as u64);
         }
-        let mut met = rustc_hash::FxHashSet::default();
-        let newest =
-            writes.into_iter().rev().filter(|(write, _)| met.insert((write.hash.filed, write.key.clone())));
         let whole = |(write, bytes): (Write, Vec<u8>)| Write {
             value: write.value.map(|value| Value { bytes: bytes.into(), ..value }),
             ..write
         };
-        Ok(newest.map(whole).collect())
+        let writes = Vec::from_iter(writes.into_iter().map(whole));
+        Ok(newest_of_each_key(writes.iter()).into_iter().cloned().collect())
     }
 }
 

@@ -4,6 +4,7 @@
 //! together, and counts only if its last record can be reached through the links.
 
 mod append;
+mod bridge;
 mod encode;
 mod foresight;
 mod history;
@@ -16,8 +17,10 @@ mod settle;
 
 use std::collections::VecDeque;
 
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
+pub(crate) use bridge::{Bridge, bridged_writes, entries_in};
 pub use history::{BadCursor, Change, Changed, Changes, ChangesPage, Reading, SavedBatch};
 pub(crate) use history::{History, LogCursor, Readership};
 pub(crate) use lone::LoneBatches;
@@ -29,6 +32,7 @@ use self::overlap::Overlap;
 use crate::format::footer::Listing;
 use crate::format::manifest::Tally;
 use crate::format::place::{Location, Pointer, Segment};
+use crate::format::record::{Head, Kind};
 use crate::format::root::LogPosition;
 use crate::segments::Cursor;
 use crate::space::Claimed;
@@ -43,6 +47,31 @@ pub struct Write {
     pub hash: KeyHash,
     /// `None` deletes.
     pub value: Option<Value>,
+}
+
+impl Write {
+    /// Of a record with all of it.
+    #[inline]
+    pub(crate) fn head(&self) -> Head<'_> {
+        let head = Head { is_hidden: self.hash.is_hidden, ..Head::new(Kind::Tombstone, &self.key) };
+        self.value.as_ref().map_or(head, |&Value { kind: value_kind, deadline_ms, .. }| Head {
+            kind: Kind::Value,
+            value_kind,
+            deadline_ms,
+            ..head
+        })
+    }
+
+    #[inline]
+    pub(crate) fn bytes(&self) -> &[u8] {
+        self.value.as_ref().map_or(&[], |value| &value.bytes)
+    }
+}
+
+/// Of writes that are in order. They can then be one batch.
+pub(crate) fn newest_of_each_key<'a>(writes: impl DoubleEndedIterator<Item = &'a Write>) -> Vec<&'a Write> {
+    let mut met = FxHashSet::default();
+    writes.rev().filter(|write| met.insert((write.hash.filed, &write.key[..]))).collect()
 }
 
 #[derive(Clone, Copy)]

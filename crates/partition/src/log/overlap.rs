@@ -43,6 +43,8 @@ pub(super) struct Overlap {
 pub(super) struct Sent {
     pub encoded: Encoded,
     pub writing: Writing,
+    /// For a bridge, which must open with every batch that has left (C62).
+    pub writes: Rc<Vec<Write>>,
 }
 
 impl Overlap {
@@ -69,19 +71,23 @@ impl Partition {
     /// How many a follower would go behind. Zero while the batch that is being appended is unsent, or cannot be followed.
     #[inline]
     pub fn batches_sent(&self) -> usize {
-        self.log.borrow().overlap.batches.into()
+        if self.authority.is_bridging() {
+            self.bridge.unshown()
+        } else {
+            self.log.borrow().overlap.batches.into()
+        }
     }
 
     #[inline]
     pub fn takes_follower(&self) -> bool {
-        (1..MOST_IN_FLIGHT.into()).contains(&self.batches_sent())
+        (1..MOST_IN_FLIGHT.into()).contains(&self.batches_sent()) && !self.authority.is_bridging()
     }
 
     /// Sends a batch, behind [any others](Self::batches_sent), unless it would have to wait for anything.
     ///
     /// Either way its outcome must still be taken, as soon as theirs have been. If one of them fails instead, so has this batch:
     /// after [`Error::InDoubt`](crate::Error::InDoubt) an heir may find it, and after any other error none can.
-    pub fn send_now(&self, has_puts: bool, writes: &[Write]) -> bool {
+    pub fn send_now(&self, has_puts: bool, writes: &Rc<Vec<Write>>) -> bool {
         let (segments, log) = (self.segments(), self.log.borrow());
         let (Some(open), records) = (self.open_cursor(), log.overlap.records) else { return false };
         let end = log.overlap.end.unwrap_or(open);
@@ -93,6 +99,7 @@ impl Partition {
         };
         let may_go = (!log.has_unsaved_batch() || self.takes_follower())
             && !steps.iter().any(|step| step.opens_segment)
+            && self.authority.is_past_bridge()
             && self.authority.may_send()
             && !self.is_unfit(open)
             && (!has_puts || has_room_for_puts());
@@ -111,7 +118,7 @@ impl Partition {
         encoded.pieces[0].bytes = Bytes::new();
         let overlap = &mut self.log.borrow_mut().overlap;
         overlap.add(&encoded);
-        overlap.sent.push_back(Sent { encoded, writing });
+        overlap.sent.push_back(Sent { encoded, writing, writes: writes.clone() });
         true
     }
 
@@ -125,6 +132,9 @@ impl Partition {
         writes: &[Write],
         committed: impl FnMut(&Write) -> bool,
     ) -> Poll<bool> {
+        if self.authority.is_bridging() {
+            return Poll::Ready(false);
+        }
         let oldest = {
             let log = &mut *self.log.borrow_mut();
             assert!(!log.is_appending, "outcomes are taken one at a time");

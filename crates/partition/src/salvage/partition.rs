@@ -1,6 +1,7 @@
 //! Salvaging one partition: all that can be read goes into a new checkpoint, and its log begins again.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use rustc_hash::FxHashSet;
@@ -14,18 +15,19 @@ use crate::format::manifest::Manifest;
 use crate::format::place::Segment;
 use crate::format::root::Root;
 use crate::index::Checkpoint;
-use crate::log::{Log, Replay};
-use crate::space::Claimant;
-use crate::{Error, Partition, Site};
+use crate::log::{Log, Replay, newest_of_each_key};
+use crate::space::{Claimant, Purpose};
+use crate::{Error, Partition, Site, Write};
 
 impl Site {
     pub(super) async fn keep_what_is_left(
         self: &Rc<Self>,
         id: PartitionId,
-        seized_seats: SeizedSeats,
+        mut seized_seats: SeizedSeats,
         lost: MemberId,
         claims: &Claims,
     ) -> Result<(), Error> {
+        let bridged = if_readable(seized_seats.bridged_writes(&self.segments).await)?;
         let (segments, root, epoch) = (&self.segments, seized_seats.root, seized_seats.bid.epoch);
         let loaded = Checkpoint::load(segments, id, &root).await;
         let has_lost_manifest =
@@ -37,7 +39,7 @@ impl Site {
         let needed: FxHashSet<Segment> =
             checkpoint.segments_and_binders().chain(replay.chain.segments()).collect();
         let has_lost_copy = needed.iter().any(|segment| segment.copy_on(lost).is_some());
-        if !(seized_seats.may_be_old || has_lost_manifest || has_lost_copy) {
+        if !(seized_seats.may_be_old || has_lost_manifest || has_lost_copy || bridged.is_none()) {
             return Ok(());
         }
 
@@ -51,10 +53,28 @@ impl Site {
         let partition =
             Partition::assemble(self, id, (bid, root, held), checkpoint, &replay, Log::new(&replay, None));
         partition.cycle_in_turn(Some(&Losses { member: lost, gone, holes })).await?;
+        partition.end_inherited_bridge(bridged).await?;
         // A root that was lost may have named a run that nobody can fence now, and its owner may only be frozen. The
         // command's own root counts, and all that it needs was adopted under its epoch, so the rest can go (C11).
         let free = |&(copy, generation)| self.space.free_now(copy, generation, epoch - 1);
         stream::iter(&claims.copies).for_each_concurrent(AT_ONCE, free).await;
         Ok(())
+    }
+}
+
+impl Partition {
+    /// `writes` is `None` if the side logs are damaged. Until this is done, an heir would read them itself.
+    async fn end_inherited_bridge(self: &Rc<Self>, writes: Option<Vec<Write>>) -> Result<(), Error> {
+        match writes.as_deref() {
+            Some([]) => return Ok(()),
+            Some(writes) => {
+                let newest = Vec::from_iter(newest_of_each_key(writes.iter()).into_iter().cloned());
+                self.append_for(Purpose::Relief, &newest, Duration::MAX, |_| false).await?
+            }
+            None => {
+                tracing::warn!(partition = self.id, "forgot any writes that were in its damaged side logs")
+            }
+        }
+        self.authority.counted(self.authority.amend(|root| *root = root.after_its_bridge())).await
     }
 }

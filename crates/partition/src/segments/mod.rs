@@ -35,6 +35,8 @@ pub struct Counters {
     pub time_awaiting_room: Cell<Duration>,
     pub segments_freed: Cell<u64>,
     pub cuts: Cell<u64>,
+    /// Those that were acknowledged from side logs (C61).
+    pub bridged_batches: Cell<u64>,
 }
 
 pub(crate) struct Segments {

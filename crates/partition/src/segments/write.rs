@@ -8,7 +8,7 @@ use bytes::{Bytes, BytesMut};
 use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 use smallvec::SmallVec;
-use tenure_host::{hooks, timeout};
+use tenure_host::{Instant, hooks, latest_reading, timeout};
 use tenure_pool::{Choice, Lane, MemberId, Members, PartitionId, Pool, PoolError};
 use tenure_verbs::{Link, LinkLost, Swap};
 
@@ -144,12 +144,22 @@ impl Writing {
         Poll::Ready(true)
     }
 
-    /// Waits for every copy, unless one of them lags.
-    pub async fn outcome(mut self, pool: Pool) -> Written {
+    /// Waits for every copy, unless one of them lags. If one has it all first, `note_last` is told the other, and since when.
+    pub async fn outcome(mut self, pool: Pool, note_last: impl FnOnce(MemberId, Instant)) -> Written {
+        let (mut note_last, mut unwatched_since) = (Some(note_last), Some(self.choice.made_at));
         let members = Members::from_iter(self.legs.iter().flatten().map(|leg| leg.member));
         let mut answering = poll_fn(|context| {
             let answers = self.legs.iter_mut().flatten().map(|leg| leg.poll_answer(context));
-            if answers.filter(Poll::is_pending).count() == 0 { Poll::Ready(()) } else { Poll::Pending }
+            let (is_over, since) = (answers.filter(Poll::is_pending).count() == 0, unwatched_since.take());
+            if let [Some(one), Some(other)] = &self.legs
+                && let Some((_, last)) = [(one, other), (other, one)]
+                    .into_iter()
+                    .find(|(first, last)| first.answer == Some(Ok(true)) && last.answer.is_none())
+                && let Some(note_last) = note_last.take()
+            {
+                note_last(last.member, since.unwrap_or_else(latest_reading));
+            }
+            if is_over { Poll::Ready(()) } else { Poll::Pending }
         });
         if let Err(lag) = pool.unless_one_lags_since(self.choice, &members, &mut answering).await {
             // Its own bytes can make a member lag, and to write them elsewhere would take at least as long again.
@@ -204,7 +214,7 @@ impl Segments {
         pieces: &[Piece],
         links: &[Link],
     ) -> impl Future<Output = Written> + use<> {
-        self.start_writing(partition, pieces, links).outcome(self.pool.clone())
+        self.start_writing(partition, pieces, links).outcome(self.pool.clone(), |_, _| ())
     }
 
     /// Queues the first [`UNANSWERED_BYTES`] at once, and the rest as those are answered. The pieces lie on one pair,

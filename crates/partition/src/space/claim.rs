@@ -128,12 +128,7 @@ impl Drop for Claimed {
 
 impl Space {
     /// Up to `count` free segments on `pair`.
-    pub(super) async fn claim_on(
-        self: &Rc<Self>,
-        pair: &Members,
-        claimant: Claimant,
-        count: usize,
-    ) -> Vec<Claimed> {
+    pub async fn claim_on(self: &Rc<Self>, pair: &Members, claimant: Claimant, count: usize) -> Vec<Claimed> {
         let claiming = async {
             // A copy that finds no partner would only have to be freed again.
             if join_all(pair.iter().map(async |&member| self.search(member, count, &mut 0).await))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tenure_host::sleep;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, MemoryNode};
 use super::drills::{Actor, Cues};
 use super::setup::Theme;
 use crate::world::{Death, Effect, MachineId, Step, Trap};
@@ -48,6 +48,8 @@ pub enum Fault {
     DeclareLost,
     /// A compute node is frozen, and its monotonic clock does not count the pause.
     StopClock,
+    /// One memory node, or each, stops again and again, too briefly for a log to leave it.
+    Stutter,
 }
 
 pub const TWO_COPY_FAULTS: [Fault; 5] =
@@ -195,6 +197,23 @@ impl Cluster {
                 process.stop_clock(world, span);
             }
             Fault::RollBack => self.roll_back_soon(),
+            Fault::Stutter => {
+                let victims = if dice.one_in(2) { vec![memory] } else { self.memory_nodes() };
+                victims.into_iter().for_each(|node| tenure_host::spawn(self.clone().stutter(node, span)));
+            }
+        }
+    }
+
+    async fn stutter(self: Rc<Self>, node: Rc<MemoryNode>, span: Duration) {
+        let (world, dice, end) = (&self.world, &self.world.dice, self.world.now() + span);
+        while world.now() < end && !world.is_calm() {
+            let stop = dice.millis(5..=80);
+            match dice.below(3) {
+                0 => node.process.borrow().iter().for_each(|process| process.freeze(world, stop)),
+                1 => node.drive.stalled_until.set(world.now() + stop),
+                _ => world.network.cut(world, MachineId::ANY, node.machine, stop),
+            }
+            sleep(stop + dice.millis(10..=150)).await;
         }
     }
 

@@ -73,6 +73,8 @@ pub enum Recipe {
     Rollbacks,
     /// Two copies: one memory node fails in every way, and at last for good, while compute nodes fail too
     BadNode,
+    /// Two copies: memory nodes stutter under busy writers, while owners change and die, and one node goes back to old disks
+    Stutters,
     /// Two copies: each memory node fails in turn, and no request may wait over 250 ms
     NodesInTurn,
     /// Two copies: three memory nodes are lost in turn, each repaired while compute nodes fail
@@ -107,7 +109,7 @@ impl Recipe {
     pub(super) fn only_copies(self) -> Option<u32> {
         match self {
             Recipe::Rollbacks | Recipe::BadNode | Recipe::NodesInTurn | Recipe::Losses => Some(2),
-            Recipe::Migrated | Recipe::StandingOrder => Some(2),
+            Recipe::Migrated | Recipe::StandingOrder | Recipe::Stutters => Some(2),
             Recipe::Drill(drill) => drill.only_copies(),
             _ => None,
         }
@@ -261,6 +263,16 @@ impl Recipe {
                 press([[RollBack; 6], others].as_flattened(), 250, &[RIVALS]);
                 (setup.outage_ms, setup.stubborn_odds) = (1..=300, 2);
             }
+            Recipe::Stutters => {
+                let others =
+                    [Interrupt, Interrupt, KillCompute, Join, Leave, RollBack, KillMemory, LoseReply];
+                press([[Stutter; 8], others].as_flattened(), 150, &[RIVALS]);
+                (setup.outage_ms, setup.pause_ms, setup.trouble) = (1..=100, 1..=8, setup.trouble / 2);
+                (setup.busy_groups, setup.fill_percent, setup.large_segments) =
+                    (setup.busy_groups.min(24), 2, 1);
+                setup.member_bytes += 256 * u64::from(setup.pool.segment_bytes.unwrap_or(0));
+                setup.journal_bytes = 4 << 20;
+            }
             Recipe::Migrated => {
                 Recipe::Rollbacks.apply(setup);
                 (setup.theme, setup.fill_percent) = (Theme::Migrated, setup.fill_percent.min(25));
@@ -368,6 +380,11 @@ impl Recipe {
             "C12" => Recipe::Readers,
             "C12.early" => Recipe::Drill(Drill::LateConfirmation),
             "M4" | "M4.alone" | "M5" => Recipe::Drill(Drill::SlowNodes),
+            "C61.late" => Recipe::Drill(Drill::Stalls),
+            "C62" | "C64" => Recipe::Stutters,
+            _ if ["C61", "C62", "C63", "C65", "C66"].iter().any(|family| rule.starts_with(family)) => {
+                Recipe::Drill(Drill::Bridges)
+            }
             "M3.root" => Recipe::Drill(Drill::LastRoot),
             "C5.giver" | "M3.unread" | "M12" => Recipe::Drill(Drill::TalkativeGiver),
             "C2.lease" | "C2.trust" | "C4.unasked" | "C6.boot" | "C12.one" | "C12.untrusted" => {

@@ -22,6 +22,7 @@ pub use self::cursor::BadCursor;
 pub(crate) use self::cursor::LogCursor;
 pub use self::read::{Change, Changed, Changes, ChangesPage, Reading, SavedBatch};
 use self::stamps::Stamps;
+pub(super) use self::stamps::is_stamp;
 use self::trail::Trail;
 use crate::{Partition, Site};
 

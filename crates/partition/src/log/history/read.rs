@@ -152,6 +152,7 @@ impl Draft {
 impl Partition {
     /// The answer counts only if this worker is then confirmed to be the owner (C12).
     pub async fn read_changes(&self, reading: &Reading) -> Result<Changes, Error> {
+        self.await_bridged().await?;
         let parse = |text: &Option<Bytes>| text.as_ref().map(|text| self.parse_cursor(text)).transpose();
         let (from, kept) = match (parse(&reading.cursor), parse(&reading.kept)) {
             (Ok(from), Ok(kept)) => (from.unwrap_or_else(|| self.cursor_at_end()), kept),

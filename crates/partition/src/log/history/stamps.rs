@@ -43,6 +43,11 @@ impl Stamp {
     }
 }
 
+#[inline]
+pub(crate) fn is_stamp(write: &Write) -> bool {
+    write.hash.is_hidden && write.key[..] == *KEY
+}
+
 /// What one stay knows of them.
 pub(super) struct Stamps {
     /// Its own last one, unless it has deleted that.
@@ -148,7 +153,7 @@ impl Partition {
     /// For each write, at the moment that it becomes visible.
     #[inline]
     pub fn note_stamp(&self, write: &Write) {
-        if write.hash.is_hidden && write.key[..] == *KEY {
+        if is_stamp(write) {
             self.history.stamps.saved.set(Stamp::of(write.value.as_ref()));
             self.history.stamps.is_inheritable.set(write.value.is_some());
         }

@@ -3,6 +3,7 @@
 
 mod abandoning;
 mod actor;
+mod bridges;
 mod bursts;
 mod careless;
 mod clocks;
@@ -42,6 +43,7 @@ mod server;
 mod sharing;
 mod siblings;
 mod slow_nodes;
+mod stalls;
 mod steady;
 mod stranding;
 mod suspensions;
@@ -254,6 +256,12 @@ pub enum Drill {
     StoppedClock,
     /// A drill: a copy or the owner fails while several batches are in flight
     Overlaps,
+    /// A drill: the owner changes while a copy stalls, and writes are acknowledged without it
+    Bridges,
+    /// A drill: an owner dies with a write only in side logs, which rot or meet `accept-loss`
+    LeftBridge,
+    /// A drill: memory nodes stop for 20 ms in every 100, together, alone and in turn
+    Stalls,
     /// A drill: nodes stutter, all together and then alone, and only one that does so alone may be avoided
     SlowNodes,
     /// A drill: all clocks go back after a field of a hash was seen to have expired
@@ -302,7 +310,7 @@ impl Drill {
             EarlierHeir => Some(2),
             History | LateReader => None,
             RepeatingHeir => Some(2),
-            Overlaps | GatewaysSearch => Some(2),
+            Overlaps | Bridges | LeftBridge | Stalls | GatewaysSearch => Some(2),
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove | Clones | PlainCopy | MixedCopies => Some(2),
             OutdatedCopy => Some(2),
             FoldedCopies | RestartBesideTheAbsent | RestartBesideTheRotten | ReturningMembers | LastRoot => {
@@ -360,6 +368,8 @@ impl Drill {
         setup.pool.segment_bytes = Some(segment_bytes);
         match self {
             Drill::SlowNodes => slow_nodes::apply(setup),
+            Drill::Bridges | Drill::LeftBridge => bridges::apply(setup),
+            Drill::Stalls => stalls::apply(setup),
             Drill::SlowCallers => sharing::apply(setup),
             Drill::Relays | Drill::Followers => relays::apply(setup),
             Drill::Refills => placing::apply(setup),
@@ -479,6 +489,9 @@ impl Drill {
             Drill::AbandonedCycles => cluster.cast(&Cues::default(), abandoning::abandon_at_every_step).await,
             Drill::SharedNames => hidden::share_names(cluster).await,
             Drill::Overlaps => overlaps::fail_with_batches_in_flight(cluster).await,
+            Drill::Bridges => bridges::change_owners_in_a_stall(cluster).await,
+            Drill::LeftBridge => told(bridges::leave_one_open(cluster).await),
+            Drill::Stalls => stalls::write_through_stalls(cluster).await,
             Drill::Repeats => repeats::send_again(cluster).await,
             Drill::GivenUpWrites => forwarding::give_up_and_write_again(cluster).await,
             Drill::BehindAGateway => gateway::keep_order(cluster, false).await,

@@ -24,12 +24,12 @@ const LAG: Duration = Duration::from_millis(200);
 
 impl Puppet {
     /// Outside the history that is checked at the end.
-    async fn put(&self, key: u32, value: &'static [u8]) -> Outcome {
+    pub(super) async fn put(&self, key: u32, value: &'static [u8]) -> Outcome {
         Ok(self.order(async move |stage| stage.actor.put(&stage.partition()?, [key], value).await).await?)
     }
 }
 
-async fn value_for_an_heir(cluster: &Rc<Cluster>) -> Outcome<Option<Bytes>> {
+pub(super) async fn value_for_an_heir(cluster: &Rc<Cluster>) -> Outcome<Option<Bytes>> {
     let (heir, value) = (Puppet::start(cluster).await?, Rc::new(RefCell::new(None)));
     heir.take_over().await?;
     let found = value.clone();

@@ -19,7 +19,7 @@ const ROUNDS: usize = 8;
 const SESSIONS: u8 = 3;
 
 #[derive(Default)]
-struct Session {
+pub(super) struct Session {
     /// In the order of their sending.
     requests: RefCell<Vec<(Access, Option<Answer>)>>,
 }
@@ -31,7 +31,7 @@ struct Answer {
     sent: usize,
 }
 
-struct Request {
+pub(super) struct Request {
     session: Rc<Session>,
     key: [u8; 1],
     access: Access,
@@ -74,7 +74,7 @@ impl Operation for Request {
 }
 
 impl Session {
-    fn send(self: &Rc<Self>, owner: &Server<Request>, key: u8, access: Access) -> impl Future + use<> {
+    pub fn send(self: &Rc<Self>, owner: &Server<Request>, key: u8, access: Access) -> impl Future + use<> {
         let session = self.clone();
         owner.order(async move |store| {
             session.requests.borrow_mut().push((access, None));
@@ -83,7 +83,7 @@ impl Session {
         })
     }
 
-    fn awaits_last_answer(&self) -> bool {
+    pub fn awaits_last_answer(&self) -> bool {
         self.requests.borrow().last().is_some_and(|(_, answer)| answer.is_none())
     }
 
@@ -112,7 +112,12 @@ impl Session {
     }
 }
 
-async fn stream(cluster: &Cluster, owner: &Server<Request>, sessions: &[Rc<Session>], requests: usize) {
+pub(super) async fn stream(
+    cluster: &Cluster,
+    owner: &Server<Request>,
+    sessions: &[Rc<Session>],
+    requests: usize,
+) {
     let dice = &cluster.world.dice;
     for _ in 0..requests {
         let access = dice.pick(&[Access::Read, Access::Read, Access::Overwrite, Access::Update]);
@@ -121,7 +126,11 @@ async fn stream(cluster: &Cluster, owner: &Server<Request>, sessions: &[Rc<Sessi
     }
 }
 
-async fn ask_each(owner: &Server<Request>, sessions: &[Rc<Session>], access: Access) -> Result<(), String> {
+pub(super) async fn ask_each(
+    owner: &Server<Request>,
+    sessions: &[Rc<Session>],
+    access: Access,
+) -> Result<(), String> {
     for (session, key) in sessions.iter().zip(0..) {
         session.send(owner, key, access).await;
         while session.awaits_last_answer() {
