@@ -35,6 +35,22 @@ The ratio, one request to 4 KiB, is an estimate, and was not fitted. That share 
 
 **A wrong guess** was in the test. It expected the heavy key to stay with its first owner, but the planner moved the partition within two seconds, in three runs of five.
 
+## Measured
+
+With the heavy reader above beside 14,000 light requests a second, `tenure costs` took 5.6 s. It put that client's `HGETALL` first, with 41% of the time and 96% of the bytes.
+Light keys of about 1% were out by a factor of two. Nodes and gateways of 513b6629 served beside new ones, in both directions, and 237,000 checked answers were right.
+
+These are a compute node's instructions for each request, by callgrind on a development build, with 1,000 cached keys of 1 KB and pipelines of 64. Each is the median and range of three runs.
+
+| | Direct `GET` | Gateway `GET` | Direct `SET` | Gateway `SET` |
+|---|---|---|---|---|
+| With the node's calls to count and weigh taken out | 5,452 (5,357-5,657) | 5,436 (5,413-5,698) | 22,720 (22,212-22,867) | 33,097 (32,668-36,405) |
+| As shipped | 5,500 (5,480-5,793) | 5,728 (5,717-5,821) | 23,507 (22,113-23,655) | 33,387 (32,962-34,710) |
+| While `TENURE.COSTS` watches | 5,437 (5,425-5,504) | 5,799 (5,752-5,853) | 23,421 (23,127-24,548) | 32,536 (31,755-33,343) |
+
+**The aim of under 1% is not shown.** Runs differ by 3% or more, since upkeep goes by the clock. A direct request gains only a branch for its batch, and one for an execution, and its ranges overlap.
+A gateway's `GET` costs about 5% more in this build, for the statistics that a direct one always had. No release build was counted.
+
 ## Not done
 
 The pages of `SCAN` and `KEYS` are a front's own orders, so they have no user. Time in the pool, as for cleaning after a heavy writer, counts only through the node's busy time.
