@@ -3,6 +3,7 @@
 //! Both areas are opened for direct I/O. So the page cache holds no second copy, the kernel never throttles the
 //! node for dirty pages, and a commit changes no file-system metadata.
 
+mod bursts;
 mod mark;
 mod scatter;
 mod threads;
@@ -20,6 +21,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use rustix::fs::{FallocateFlags, IFlags, OFlags};
 use rustix::io::Errno;
 
+use self::bursts::bursts;
 use self::mark::MarkFile;
 use self::scatter::Scatterer;
 use self::threads::Threads;
@@ -30,11 +32,6 @@ const MIB: u64 = 1 << 20;
 const LONGEST_JOURNAL: u64 = 512 * MIB;
 const ALLOCATION_STEP: u64 = 16 * MIB;
 const READING_THREADS: usize = 7;
-/// A commit waits for whatever the disk has been given, so the image is given this much at a time...
-const BURST_BYTES: usize = 256 << 10;
-/// ...unless so much has gathered that the disk must need a longer queue.
-const MOST_BURSTS: usize = 8;
-
 /// A killed predecessor holds the lock until the kernel has freed its memory.
 const LOCK_ATTEMPTS: u32 = 100;
 const LOCK_PAUSE: Duration = Duration::from_millis(10);
@@ -219,13 +216,7 @@ fn slices(pieces: Vec<(u64, Range<usize>)>, buffer: &[u8]) -> Vec<(u64, &[u8])> 
 }
 
 fn write_in_bursts(scatterer: &mut Scatterer, file: &File, pieces: &[(u64, &[u8])]) -> io::Result<()> {
-    let total: usize = pieces.iter().map(|(_, bytes)| bytes.len()).sum();
-    let (burst_bytes, mut gathered) = (BURST_BYTES.max(total / MOST_BURSTS), 0);
-    let mut bursts = pieces.split_inclusive(|(_, bytes)| {
-        gathered = if gathered < burst_bytes { gathered } else { 0 } + bytes.len();
-        gathered >= burst_bytes
-    });
-    bursts.try_for_each(|burst| scatterer.write(file, burst))
+    bursts(pieces).try_for_each(|burst| scatterer.write(file, burst))
 }
 
 fn failed(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Error {
