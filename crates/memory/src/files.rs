@@ -28,8 +28,6 @@ use self::threads::Threads;
 use crate::{Area, Disk, Error, Excerpt, Extent, Mark, Pages, image_area_bytes, pieces};
 
 const MIB: u64 = 1 << 20;
-/// A first start fills it with zeros, while `init` waits. A longer one saves bytes, but some disks are far slower with it.
-const LONGEST_JOURNAL: u64 = 512 * MIB;
 const ALLOCATION_STEP: u64 = 16 * MIB;
 const READING_THREADS: usize = 7;
 /// A killed predecessor holds the lock until the kernel has freed its memory.
@@ -272,8 +270,7 @@ fn free_bytes(directory: &Path) -> io::Result<u64> {
 
 /// Takes all the space that the node cannot do without, so that a disk that fills later cannot fail a write.
 fn allocate(draft: &Path, size: u64) -> Result<(), Error> {
-    // At least four of the longest verb. With two thirds of the array, most appends are replaced before they are due.
-    let journal_bytes = (size / 3 * 2).clamp(16 * MIB, LONGEST_JOURNAL).next_multiple_of(8 * MIB);
+    let journal_bytes = tenure_verbs::journal_bytes(size);
     // Asked first, so that a mistaken size neither fills the disk for others nor is fixed in the directory.
     let needed = image_area_bytes(size) + journal_bytes;
     let free = free_bytes(&draft.with_file_name(".")).map_err(failed("measure", draft))?;

@@ -1,5 +1,7 @@
 //! Which segments are worth cleaning, on the [terms](super::terms) of their pair.
 
+mod young;
+
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tenure_host::hooks;
@@ -180,7 +182,7 @@ impl Partition {
     fn rank(&self, table: &[Holding], clock: u32, open_log: Option<Segment>, growth: Growth) -> Vec<Class> {
         let size = self.segments().geometry.segment_bytes;
         let (cleaner, ceiling) = (self.cleaner.borrow(), self.fullest_segment().min(MOST_LIVE_BAR));
-        let debtors_ceiling = self.debtors_ceiling();
+        let (debtors_ceiling, last_chance) = (self.debtors_ceiling(), self.last_chance());
         let weigh = |class: &mut Class, slots: &[u32]| {
             let rows = || slots.iter().map(|&slot| &table[slot as usize]);
             let live_bytes = rows().map(|holding| holding.live_bytes as usize).sum();
@@ -188,8 +190,10 @@ impl Partition {
             // A cycle takes one class, and under load some other always has a bargain.
             let worth = class.terms.as_ref().map_or(f32::INFINITY, |terms| {
                 // What has lasted is likely to go on lasting, so old garbage is worth more than young.
-                let age = table[slots[0] as usize].age(clock) as f32 / table.len() as f32;
-                let weight = age.sqrt().clamp(if terms.is_starved { 1.0 } else { 0.35 }, 1.6);
+                let age = table[slots[0] as usize].age(clock);
+                let weight = (age as f32 / table.len() as f32)
+                    .sqrt()
+                    .clamp(if terms.is_starved { 1.0 } else { 0.35 }, 1.6);
                 let is_bad = |row: &Holding| {
                     self.segments().bad_copies.lack(self.id, row.segment).may_be_on(terms.member)
                 };
@@ -197,6 +201,15 @@ impl Partition {
                     _ if terms.folds && rows().any(is_bad) => 0.0,
                     worth if worth * terms.bar(0.0) >= terms.bar(growth.after(0.0)) && live <= ceiling => {
                         worth
+                    }
+                    _ if !terms.is_tight
+                        && !terms.is_starved
+                        && !terms.folds
+                        && live <= ceiling
+                        && last_chance.takes(age, live) =>
+                    {
+                        // It just clears the bar, so it is paced.
+                        2.0 - live
                     }
                     _ if terms.is_starved && debtors_ceiling.is_some_and(|ceiling| live <= ceiling) => {
                         hooks::probe("cycle: thin garbage was worth cleaning, to repay the reserve");

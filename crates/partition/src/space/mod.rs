@@ -20,7 +20,7 @@ mod shedding;
 mod stranding;
 mod survey;
 #[cfg(test)]
-mod testing;
+pub(crate) mod testing;
 mod throttle;
 mod verdict;
 

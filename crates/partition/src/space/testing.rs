@@ -22,8 +22,12 @@ pub fn with_space(test: impl AsyncFnOnce(Rc<Space>, MemberId) + 'static) {
 
 /// The same for the owner of a pool's only partition, which has many small segments.
 pub fn with_partition(test: impl AsyncFnOnce(Rc<Partition>, MemberId) + 'static) {
+    with_partition_of(32 << 20, test);
+}
+
+pub fn with_partition_of(size: u64, test: impl AsyncFnOnce(Rc<Partition>, MemberId) + 'static) {
     let options = Options { partitions: Some(1), segment_bytes: Some(4 << 10), ..Options::default() };
-    with_pool(32 << 20, options, async |pool, member| {
+    with_pool(size, options, async |pool, member| {
         let leases = Leases::new(pool.clone());
         leases.set_cell(0);
         test(Site::new(pool, leases).take_over(0, 0).await.unwrap(), member).await;
