@@ -71,6 +71,8 @@ Read these first, in order.
 | [cluster-time](cluster-time.md) | Whose clock sets and judges a deadline |
 | [request-order](request-order.md) | Keeping a pipeline in order through moves and refusals, and a watch on its connection |
 | [refusals-are-final](refusals-are-final.md) | Order for any sender, with no guess about what it has seen |
+| [prompt-commits](prompt-commits.md) | Committing with no task for each batch, and what a request costs |
+| [sharing-links](sharing-links.md) | One connection for all the members of a process |
 | [given-up-writes](given-up-writes.md) | Making sure that a forwarded write cannot land late |
 | [late-writes](late-writes.md) | Refusing a write whose client has given up on it |
 | [threads](threads.md) | Messages or locks between a node's threads |
@@ -105,6 +107,9 @@ Read these first, in order.
 | [hot-keys](hot-keys.md) | Relays that ask, or copies that are invalidated |
 | [whom-a-connection-reaches](whom-a-connection-reaches.md) | Proving pool and node, two nodes under one address, and sharing out descriptors |
 | [scale](scale.md) | What 400 million keys and 1,000 nodes needed |
+| [where-the-time-goes](where-the-time-goes.md) | The full-size run, beside the hardware's limits |
+| [figures-at-scale](figures-at-scale.md) | Earlier figures from separate machines |
+| [scaling-by-itself](scaling-by-itself.md) | Scaling by the nodes needed, and by the clock |
 | [separate-machines](separate-machines.md) | Why Valkey is ahead on separate machines |
 | [losing-a-zone-at-the-peak](losing-a-zone-at-the-peak.md) | The evening at full size, with a zone lost |
 | [flat-syncs](flat-syncs.md) | What the disk costs a request's tail |
@@ -114,8 +119,8 @@ Read these first, in order.
 | [standing-still](standing-still.md) | When partitions move |
 | [receivers-set-the-pace](receivers-set-the-pace.md) | Who starts a move, and stopping for one commit |
 | [evening-events](evening-events.md) | What makes the evening late |
-| [stalled-members](stalled-members.md) | Cutting at once or a spare run, for a memory node that stalls briefly; built, and not merged |
-| [planned-heirs](planned-heirs.md) | Heirs that leave the fleet level after any loss; designed, and not built |
+| [stalled-members](stalled-members.md) | Acknowledging a late write from any two seats |
+| [planned-heirs](planned-heirs.md) | Heirs that leave the fleet level after any loss |
 | [slow-nodes](slow-nodes.md) | Nodes that are slow but alive |
 
 ## Collections
@@ -141,6 +146,8 @@ Read these first, in order.
 | [tls](tls.md) | Where TLS goes |
 | [transfer](transfer.md) | Backup, restore and import as ordinary clients; one instant for each slot; following a live source |
 | [history-cursor](history-cursor.md) | Reading the log as a history |
+| [archive](archive.md) | The archive, and rewinding from it |
+| [who-costs-most](who-costs-most.md) | Naming the keys and clients that cost most, behind gateways too |
 | [export](export.md) | A way out: export, and the feed that it follows |
 | [gateway](gateway.md) | The gateway |
 | [forwarding](forwarding.md) | What a forwarded request costs, and the pacing of batches |

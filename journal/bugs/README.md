@@ -18,6 +18,9 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B542](B542-tagged-scan-repeats.md) | A scan of every node for one hash tag repeats its keys | Caused by B507's fix. Ending the repeats brings that back |
 | [B582](B582-slow-network-hides-age.md) | A slow network can make a given-up write pass for a half-closed one | A cure is designed, and not built |
 | [B583](B583-pending-segments-stay.md) | An owner keeps a few segments that it never uses | Seen in one seed, and not traced |
+| [B630](B630-relays-fall-behind.md) | At full size, relays of hot slots fall seconds behind | Not traced |
+| [B631](B631-no-moves-under-overload.md) | An overloaded, uneven fleet is not levelled | Not fixed |
+| [B632](B632-moves-take-a-minute.md) | At full size, a doubling takes over 20 s, and a shrink up to 90 | Not traced |
 
 ## Partly fixed
 
@@ -37,7 +40,6 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B406](B406-tests-assume-a-quick-machine.md) | Tests that assumed a quick machine | Six tests still fail when their nodes have a small part of a core. Two failures did not repeat |
 | [B423](B423-waiter-of-two-keys-passes.md) | A client that waits for two keys passes an earlier one | Not if a push comes during its try |
 | [B444](B444-celery-exits-after-outage.md) | A Celery worker exited for good after an outage of 5 s | Not for a worker with a write in flight |
-| [B529](B529-full-pool-refuses-expire.md) | A full pool refuses `EXPIRE`, and `status` does not say that it is full | `EXPIRE` is still refused |
 | [B560](B560-hasty-write-lands-late.md) | A write with a short time-out landed late | Time-outs under 200 ms are against [an assumption](../../docs/promises.md#assumptions) |
 
 ## Fixed
@@ -239,6 +241,13 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B512](B512-wide-script-misses-expired-key.md) | A wide script misses a key that expired while it ran |
 | [B513](B513-node-redis-hears-twice.md) | After a join, node-redis hears sharded messages twice |
 | [B520](B520-gathered-replies-have-no-limit.md) | `MGET` over several slots has no limit on memory |
+| [B521](B521-one-address-of-a-name.md) | Only one address of a name was tried |
+| [B522](B522-unusable-memory-node-stays-ready.md) | A memory node that nobody could use stayed ready |
+| [B523](B523-advertises-loopback.md) | A compute node could advertise a loopback address |
+| [B524](B524-locked-congestion-control.md) | A locked congestion control failed every connection |
+| [B525](B525-gateways-hide-requests.md) | Gateways hid requests from monitoring and the slow log (also B526), and `status` dropped hot keys (B528) |
+| [B527](B527-gateway-restart-refuses.md) | A gateway's restart refused connections |
+| [B529](B529-full-pool-refuses-expire.md) | A full pool refused `EXPIRE`, and `status` did not say that it was full |
 | [B530](B530-paused-node-wedges-lane.md) | A short pause stops a node's way to a partition for good |
 | [B540](B540-accepted-loss-forgets-a-receipt.md) | After an accepted loss, a repeated write ran twice |
 | [B541](B541-closing-client-fails-gatherers.md) | A client that closed during a long `MGET` failed those that waited behind it |
@@ -247,6 +256,7 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B571](B571-deletes-stall-on-a-spent-reserve.md) | With a memory node dead, cycles spent the room for deletes |
 | [B580](B580-forwarded-write-lands-late.md) | Under overload, a forwarded write landed after its client had written again |
 | [B581](B581-takeovers-feed-themselves.md) | After a zone was lost, survivors took partitions from each other until it returned |
+| [B605](B605-report-with-far-slots-overflows.md) | A report with far slots could overflow its cell |
 | [No number](long-reply-is-copied-in-one-turn.md) | A write's long reply is copied in one turn |
 
 ## What the fixes still lack
