@@ -82,3 +82,27 @@ Only the table [What no server can prevent](../docs/promises.md#assumptions) has
 | A node serves a copy | Narrower | Sound. |
 | A copy and its original are served apart | **New** | Sound: the copy is just what a real move leaves. |
 | A pool of one copy splits | Narrower in who is affected. **Wider** in time: the bound of 1.5 s is gone, though B211 says that the witnesses still act. | **Conditional** on allowing address translation. |
+
+## From 7efdb31b to a858e1ad
+
+A model that wrote none of these changes read their diffs. It ran none of the tests.
+
+### Looser
+
+| Test | Verdict |
+|---|---|
+| The count of takeovers from healthy owners, in `world/health.rs` | Stricter for an owner that has served, and **looser** for one that is still loading. Within 3 s of a takeover from a failed owner, any rival may now depose a healthy heir that has not finished. That is how B581 began, so `slow_takeovers_from_a_lost_zone…` sees only a storm that lasts longer or hits owners that serve. A bound on the excused takeovers would close this. |
+| The scene `time_out_as_a_write_is_forwarded` | **Looser.** The old form was right: 12 seeds of 1,500 showed a real late write. That is now B582, and an assumption was widened to cover it. The scene is its drill's last, so the others keep their weather. B582 has no test that shows it. |
+| `the_dashboard_the_alerts_and_the_autoscaler…` | Each file needs one metric, not two. It is stricter otherwise: three more files, and no exempt name. |
+| `archivers_that_are_doubled_and_killed…` | New since 7efdb31b, and **ignored** because B615 fails it. The load `rewinds` covers its faults, but not its demand for no gap. |
+
+### As strict
+
+| Tests | Verdict |
+|---|---|
+| `drills/overlaps.rs` and `drills/orders.rs` | Only visibility changed. |
+| `faults.rs`, and the store's `floods.rs` | They gained a fault and a test. |
+| The planner's `assignments/tests.rs` | It was moved, and lost no line. |
+| `earlier_fronts.rs`, the orders' wire tests, and the hellos | The cases of peer protocol 4 went with that protocol. An upgrade from 513b6629 passed under load. |
+| The memory node's `wire.rs`, and the store's `history.rs` | They follow the new hello and H12, with the same assertions. |
+| The evening, `reserves.rs`, `drills/history.rs` and `bench.rs` | Stricter. |

@@ -11,6 +11,7 @@ broken, and then keeps the logs under TMPDIR. Useful settings:
     bad links               memory_faults=slow,narrow,lossy,mtu long=10
     only planned events     gentle=1
     late writes             cross=1, which starts from the settings in LATE_WRITES
+    large machines          members=4 mib=128, with 4 members in each memory process
     mixed releases          older=BINARY, which each start then runs half the time
 
 With cross=1, a write that timed out may undo no later SET or DEL, by any route. No fault may then delay a client's hang-up.
@@ -191,13 +192,16 @@ class World:
         flags: list[str],
         threads: list[int],
         memory_flags: list[str] = [],
+        members: int = 1,
     ) -> None:
+        """Each memory host runs so many `members` in its one process."""
+        several, last_port = (["--members", str(members)], f"-{PORT + members - 1}") if members > 1 else ([], "")
         for n in range(memory):
             host = Host(self, f"m{n}", 10 + n)
-            host.words = ["memory", "--dir", str(host.disk), "--size", f"{mib}MiB", *memory_flags]
+            host.words = ["memory", "--dir", str(host.disk), "--size", f"{mib}MiB", *several, *memory_flags]
             host.start()
             self.memory.append(host)
-        self.pool = ["--pool", ",".join(host.address for host in self.memory)]
+        self.pool = ["--pool", ",".join(host.address + last_port for host in self.memory)]
         done = self.tool("init", *init)
         assert done.returncode == 0, done.stderr
         for n in range(compute):
@@ -537,6 +541,7 @@ def main() -> int:
         haste="400ms",
         spice=0,
         older="",
+        members=1,
     )
     if given.get("cross") == "1":
         o |= LATE_WRITES
@@ -565,6 +570,7 @@ def main() -> int:
             ["--cache", o["cache"], "--log", o["log"]],
             [int(n) for n in o["threads"].split(",")],
             ["--delay", o["delay"]],
+            o["members"],
         )
         for _ in range(o["gateways"]):
             w.add_gateway()
