@@ -21,7 +21,7 @@ A minimal store that is not in this repository has the same wire traffic: two co
 | A keyed hash | 1,431, 1,397 | 1,317 |
 | Checksums of heads and values (S5) | 1,502, 1,497 | 1,328 |
 | Tenure's own cache, which keeps to a budget and so copies its values out | 1,647, 1,673 | 1,433 |
-| **Tenure, with all three changes below** | **2,807, 2,960** | **1,920** |
+| **Tenure, with all three changes below, and the fat link** | **2,807, 2,960** | **1,920** |
 
 The first two additions are lost in the noise. So a `GET` is now within 1.35 times of that store, and the mix within 1.75. The last row's steps overlapped the others only in part.
 The compact index, cleaning, and the queues that let a request be taken back were not added to it, so their least cost is not known. By the profile, searching the index is about 5% of a node, and cycles 4% without their traffic.
@@ -58,7 +58,26 @@ Anything else goes to the whole append, which takes the batch up where it stands
 - A load's end and a reply's place are fetched ahead.
 
 **The whole-program build** is fat link-time optimisation with one unit of code generation. [It was once rejected](05-cpu-per-request.md) because it ran as many instructions, which is the wrong measure.
-In three more steps it took 6.3% off, and one unit for only the eleven busiest crates took 4.0%. On the busy machine those builds took 11 and 9 minutes, against 5.
+In three more steps it took 6.3% off, and one unit for only the eleven busiest crates took 4.0%. 
+**The second is the default.** With the archive's libraries and line tables, the fat link alone took 8 minutes of one core and 4.4 GB. So a default build costs about 2% more than the tables' last column. For the fat one:
+
+```sh
+CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 cargo build --release -p tenure
+```
+
+## On twelve nodes
+
+All three changes, with the fat link, against the commit before them. Three alternating pairs ran on an otherwise idle machine, with 16 cores for the servers, the pool in RAM, and steps of 2 s.
+
+| | Before | After |
+|---|---|---|
+| CPU seconds that the host withheld | **33**, 6.7, 0.9 | **12**, 2.1, 7.7 |
+| Saturated and multiplexed, thousands a second | 2,317, 2,763, 2,726 | 2,675, 3,050, 2,873 |
+| Saturated and pooled | 536, 519, 549 | 571, 571, 572 |
+| Only `SET`s | 613, 702, 722 | 673, **645, 616** |
+| `GET` p99 at 2 million a second, ms | 68, 5.1, 4.2 | 4.4, 6.0, **96** |
+
+Both saturated rates rose in every pair, but **3.4 million is missed, and neither build holds 2 million.** Pure `SET`s were slower in two pairs of three, though a node spends less on each. That was not traced.
 
 ## What did not help
 
