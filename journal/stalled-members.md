@@ -74,6 +74,7 @@ Two smaller changes came with it. Neither has been timed by itself.
 
 - I put bridges under a shared disk's stall down to late claims, and built the race for those. The count did not change. The simulated disks resume up to 5 ms apart, so one member really did stand out.
 - Naming a new side log in its seat seemed to fence its first entry. But a freed segment is often the next to be claimed, so the seat may name that index already. Every entry now checks the lease.
+- An heir makes a bridge one batch, so I had it erase the time of any stamp there. An archive then lacked 3 seconds of 40 under faults (B640). Now a stamp can only open a bridge, and a later one waits for the log.
 
 ## What is left
 

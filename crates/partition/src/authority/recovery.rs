@@ -17,8 +17,8 @@ use crate::format::root::{LogPosition, Root};
 use crate::format::seat::Bid;
 use crate::index::{Checkpoint, Index, Inherited, Tail};
 use crate::log::{
-    History, Log, LoneBatches, Replay, Settled, Walk, Write, bridged_writes, can_settle, longest,
-    newest_of_each_key, read_open_run, settle,
+    History, Log, LoneBatches, Replay, Settled, Walk, Write, bridged_writes, can_settle, lay_over, longest,
+    read_open_run, settle,
 };
 use crate::segments::Segments;
 use crate::space::Purpose;
@@ -270,7 +270,7 @@ impl Partition {
             }
             if !bridged.is_empty() {
                 hooks::probe("settle: an heir appended what was bridged");
-                writes = newest_of_each_key(writes.iter().chain(bridged)).into_iter().cloned().collect();
+                writes = lay_over(&writes, bridged);
             }
             // An earlier heir's parting may be among those, and it stands.
             for parting in partings {

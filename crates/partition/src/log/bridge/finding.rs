@@ -12,6 +12,7 @@ use crate::format::root::Root;
 use crate::format::side_log::{self, Entries};
 use crate::geometry::Geometry;
 use crate::log::history::is_stamp;
+use crate::log::newest_of_each_key;
 use crate::segments::Segments;
 use crate::{Error, Write};
 
@@ -56,12 +57,21 @@ pub(crate) async fn bridged_writes(
         true => !entries.batches,
         false => entries.batches,
     });
-    let mut writes = furthest.unwrap_or_default().writes;
-    // H2: they become one batch, and some may have been answered before the stamp's second. So it tells no time.
-    for stamp in writes.iter_mut().filter(|write| is_stamp(write)).filter_map(|write| write.value.as_mut()) {
-        stamp.bytes = vec![0; stamp.bytes.len()].into();
+    Ok(furthest.unwrap_or_default().writes)
+}
+
+/// One batch with the outcome of an heir's `lone` batches, and then of what was `bridged`.
+pub(crate) fn lay_over(lone: &[Write], bridged: &[Write]) -> Vec<Write> {
+    let mut writes = Vec::from_iter(newest_of_each_key(lone.iter().chain(bridged)).into_iter().cloned());
+    // H2: lone batches may have been answered before the second of a stamp that they lack. So that tells no time.
+    if let Some(stamp) = writes.iter_mut().find(|write| is_stamp(write))
+        && !lone.is_empty()
+        && !lone.iter().any(|write| is_stamp(write) && write.value == stamp.value)
+        && let Some(value) = &mut stamp.value
+    {
+        value.bytes = vec![0; value.bytes.len()].into();
     }
-    Ok(writes)
+    writes
 }
 
 async fn read(segments: &Segments, id: PartitionId, root: &Root, seat: &Sighting) -> Result<Entries, Error> {

@@ -24,7 +24,7 @@ use futures_util::stream::FuturesUnordered;
 use tenure_host::{Instant, Signal, hooks, now, sleep, spawn, timeout};
 use tenure_pool::{MemberId, Members};
 
-pub(crate) use self::finding::{bridged_writes, entries_in};
+pub(crate) use self::finding::{bridged_writes, entries_in, lay_over};
 use self::side_log::SideLog;
 use super::append::{PATIENCE, Saved, purpose_of};
 use super::history::is_stamp;
@@ -229,7 +229,8 @@ impl Partition {
         let (bridge, authority) = (&self.bridge, &self.authority);
         if authority.is_past_bridge() && !hooks::sabotaged("C61.late") && self.has_side_logs_without(late) {
             self.open_bridge(writes);
-        } else if authority.is_bridging() && bridge.unshown() == 0 {
+        } else if authority.is_bridging() && bridge.unshown() == 0 && !writes.iter().any(is_stamp) {
+            // H2: a bridge may become one batch, so a stamp must not follow writes that have been answered.
             self.try_post(vec![writes.into()]);
         }
         if bridge.unshown() > 0 {
@@ -310,14 +311,13 @@ impl Partition {
         }
     }
 
-    /// The next batch that has left already, or else as many as can be one. H2: a stamp dates only what follows it.
+    /// The next batch that has left already, or else all that were shown, as one.
     fn save_next(self: &Rc<Self>) -> (usize, Saving) {
         let posted = self.bridge.posted.borrow();
         let unsaved = &posted[self.bridge.saved.get()..self.bridge.shown.get()];
         let (count, batch) = if self.log.borrow().overlap.sent.is_empty() {
-            let count = 1 + unsaved[1..].iter().take_while(|batch| !batch.iter().any(is_stamp)).count();
-            let writes = newest_of_each_key(unsaved[..count].iter().flat_map(|batch| &batch[..]));
-            (count, writes.into_iter().cloned().collect())
+            let writes = newest_of_each_key(unsaved.iter().flat_map(|batch| &batch[..]));
+            (unsaved.len(), writes.into_iter().cloned().collect())
         } else {
             (1, unsaved[0].clone())
         };
