@@ -46,10 +46,23 @@ Real processes on four cores of a busy machine, in development builds, with the 
 
 | | Before | Dodge | Bridge |
 |---|---|---|---|
-| One of three members stops for 20 ms in 100, at 40,000 requests a second: `SET` p99 by second, ms | 25 to 30 | 4 to 23 | 6 to 11 (4 to 9 before and after the stops) |
+| One of three members stops for 20 ms in 100, at 40,000 requests a second: `SET` p99 by second, ms | 25 to 30; 22 to 30; 17 to 26 until it was found slow | 4 to 23 | 6 to 11; 5.5 to 8.7; 3.4 to 8.7 |
 | All stop for a fifth, three nodes on two cores, windows of 24: answered | 88%, 90% | 90% | 101% |
 | The same, two nodes with a core each, windows of 32 | 68%, 64% | | 96%, 98% |
-| Pool bytes sent for each write, in the stops against before | | | 6 to 18% more |
+| The same, windows of 64, which raises the offered rate from 165,000 to 260,000 | 65% | | **81%, 80%, 75%** |
+| Pool bytes sent for each write, in the stops against before, where all was answered | | | 6 to 18% more |
+
+**So the first aim is met, and the second is not.** With windows of 64, bridges served 45 to 49% of capacity, against 39% without and the roofline's 56%. Shorter windows hold the measured capacity down, and so ask for less.
+
+**Without stalls, the cost is not settled.** With six members on one core, 0.1 to 2.6% of writes were bridged. Three pairs of runs on a quiet machine, with release builds and one real disk under all members, gave:
+
+| | Before | Bridge |
+|---|---|---|
+| A flood of `SET`s, thousands a second | 242, 240, 235 | 332, 314, 284 |
+| Then the main mix at a million a second: `GET` p99, ms | 12, 18, 8.4 | 22, 14, 15 |
+| Its disk writes, MB/s | 365, 373, 388 | 427, 419, 413 |
+
+The extra disk writes may be bridges, or may follow from the faster flood. `bridged_batches` was not read.
 
 The simulator's `stalls` drill has three members, eight partitions and 1,500 writes of about 2 KB a second. Seed 4:
 
@@ -78,7 +91,9 @@ Two smaller changes came with it. Neither has been timed by itself.
 
 ## What is left
 
-- A write still waits while two of its seats stall, and at full size a worker has more members for that to happen among.
+- A write still waits while two of its seats stall, and at full size a worker has more members for that to happen among. To pass the roofline, side logs would need more members than an heir has seats, and reads a third copy.
+- Read `bridged_batches` in the main mix on a real disk. If over 1% of batches are bridged, time `LEAST_LATENESS` at 4 ms.
+- Nothing has run on separate machines, where the network stalls far more often than the disks do.
 - In the simulator only the model catches the sabotage of C64: a seat would have to restart and be trusted again within one bridge.
 - An heir that finds a bridge needs a segment, from the reserve if need be. If even that is spent, the takeover fails and is tried again. Bridges open only while there is room.
 - `accept-loss` drops an open bridge if the seats that are left cannot say whether it had closed.
