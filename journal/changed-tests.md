@@ -208,4 +208,4 @@ Models that wrote none of these changes judged them, unless a row says otherwise
 
 | Test | Change |
 |---|---|
-| The simulator's count of takeovers from healthy owners, in `a_slow_disk_deposes_nobody` and the evening | The old count was wrong in 3 of 400 seeds of slow disks. After the last blackout the heirs tied, and a retry counted against one that never had the partition. It now excuses a takeover only from a machine that is not the last to have got the partition, within 3 s of one from a failed owner. Before, it excused any worker that took a partition from itself, so the new form is **looser** about who retries, and stricter about an owner of long standing. None of 300 seeds counts one now. |
+| The simulator's count of takeovers from healthy owners, in `a_slow_disk_deposes_nobody` and the evening | The old count was wrong in 3 of 400 seeds of slow disks. After the last blackout the heirs tied, and a retry counted against one that never had the partition. It now excuses a takeover only from a machine that is not the last to have got the partition, within 3 s of one from a failed owner. Before, it excused any worker that took a partition from itself, so the new form is **looser** about who retries, and stricter about an owner of long standing. None of 300 seeds counts one now. **A weak spot:** it also excuses deposing a healthy heir that is still loading. The lines that it reads do not tell that from a tied race. |

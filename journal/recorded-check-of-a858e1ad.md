@@ -48,6 +48,15 @@ A wrapper, which is not kept, made their memory nodes stutter in the same way.
 By hand, a rewind restored a flushed database with field deadlines, pending stream entries, a 3 MB value, a set of 50,000 and binary and empty names. It did so with no archiver too.
 Sixteen bad times, URLs and settings got clear errors. A flipped bit and a missing object were reported before anything was written. `--match '['` exits 0 and matches nothing.
 
+## Later builds
+
+| Build | Load | Result |
+|---|---|---|
+| f891e468, with the new disk writes | `stutters` with blackouts | 395,152 requests, 107 events and 10,304 bridged batches, all right |
+| The same | `torn_cluster` | Right, through 117 power cuts and 16 backups |
+| A working copy with B642's fix | Its script | It passes. Two empty machines are still refused. |
+| The same | `stutters members=4`, two runs | 191,198 requests, all right. All 11 repairs succeeded, 10 of them after a second machine had restarted. Keys waited up to 7 s for those. |
+
 ## What was read
 
 **C61 to C66.** No way to lose a write or serve a stale one was found. These were followed through the code:
@@ -65,5 +74,5 @@ Sixteen bad times, URLs and settings got clear errors. A flipped bit and a missi
 ## Not run
 
 - Bridges in a really full pool, where they are off, or while members are added or drained, or across zones.
-- Power loss, torn sectors and hung disks. So the memory node's changed disk writes met only kills, and those after a858e1ad met nothing.
+- Hung or full disks, and power cuts beside stutters.
 - `wholeness`, `strike`, `slowness`, TLS beside stutters, an archive in a bucket, `tenure costs`, `EXPIRE` in a full pool, and the planner's balance.
