@@ -30,10 +30,28 @@ const SEATS_PAUSE: Duration = Duration::from_millis(250);
 pub async fn declare_lost(pool: &Pool, member: MemberId, address: Option<&str>) -> Result<bool, RepairError> {
     insist_on_two_copies(pool)?;
     let check = async || {
-        refuse_other_losses(pool, member).await?;
+        refuse_other_losses(&without_other_empty_disks(pool, member)?, member).await?;
         insist_on_no_old_partner(pool, member, &survey(pool).await).await
     };
     tenure_pool::declare_lost(pool, member, address, check, format_member).await
+}
+
+/// A machine that comes back empty has several members, and each would wait for the others. If every key can do
+/// without them all, it can without any.
+fn without_other_empty_disks(pool: &Pool, member: MemberId) -> Result<Pool, AdminError> {
+    let mut rest = pool.clone();
+    if is_known_empty(pool, member) {
+        for other in
+            pool.members().into_iter().filter(|&other| other != member && is_known_empty(pool, other))
+        {
+            rest = rest.without(other)?;
+        }
+    }
+    Ok(rest)
+}
+
+fn is_known_empty(pool: &Pool, member: MemberId) -> bool {
+    pool.failure(member).is_some_and(|failure| failure.is_empty_disk())
 }
 
 /// Does that for each member whose disk is empty, and returns them. A disk that is only damaged is mended.
