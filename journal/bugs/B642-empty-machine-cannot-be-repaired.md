@@ -1,6 +1,6 @@
 # B642: a machine of several members comes back empty, and cannot be repaired
 
-**Open.** 7efdb31b has it too. No answer was wrong, but partitions stay down for good.
+7efdb31b has it too. No answer was wrong, but partitions stayed down for good.
 
 - **Found by** the load `stutters` with `members=4` on three hosts, in 6 of 8 runs that emptied disks. With one member on each host, every repair succeeded.
 - **What it takes.** One machine loses its disk while a second restarts with a good one, and some partition has used two members of the first. Any cut can cause that.
@@ -16,3 +16,6 @@ Members 8 to 11 were empty, and half the partitions were down. Each command poin
 
 **Cause,** by the log and the code. `refuse_other_losses` reads the pool without member 8 alone. That fails at member 9, whose empty disk has yet to be declared lost.
 Member 9 cannot go first, because 8 is a keeper, and the keeper that restarted has no vote until 8 is replaced.
+
+**Fix.** For a member whose disk is empty, that check supposes every other empty disk lost too, as the standing order does.
+The script then passes, and so did 11 repairs of 11 under load. Two empty machines are still refused. The script is not among those that CI runs.

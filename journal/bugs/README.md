@@ -21,6 +21,7 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B630](B630-relays-fall-behind.md) | At full size, relays of hot slots fall seconds behind | Not traced |
 | [B631](B631-no-moves-under-overload.md) | An overloaded, uneven fleet is not levelled | Not fixed |
 | [B632](B632-moves-take-a-minute.md) | At full size, a doubling takes over 20 s, and a shrink up to 90 | Not traced |
+| [B641](B641-dbsize-miscounts-renames.md) | `DBSIZE` is wrong while keys are renamed | Caused by B492's fix. It needs a count by the owner |
 
 ## Partly fixed
 
@@ -257,6 +258,8 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B580](B580-forwarded-write-lands-late.md) | Under overload, a forwarded write landed after its client had written again |
 | [B581](B581-takeovers-feed-themselves.md) | After a zone was lost, survivors took partitions from each other until it returned |
 | [B605](B605-report-with-far-slots-overflows.md) | A report with far slots could overflow its cell |
+| [B640](B640-bridge-leaves-a-gap.md) | An owner's death during a bridge left a gap in the archive |
+| [B642](B642-empty-machine-cannot-be-repaired.md) | A machine of several members that came back empty could not be repaired |
 | [No number](long-reply-is-copied-in-one-turn.md) | A write's long reply is copied in one turn |
 
 ## What the fixes still lack
@@ -275,6 +278,9 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 
 ## Leads
 
+- The store's `a_full_pool_saves_a_long_reply…` failed one run of four on busy cores, with one copy. C67's test failed three of twenty, and is ignored.
+- Heirs that tied beside a hung seat waited 0.6 s, in the simulator.
+- With lossy links to a full pool of 32 MiB nodes, `storm seed=2 memory_faults=slow,narrow,lossy,freeze,freeze gap=0.5` had waits of 15 s, with and without bridges.
 - A refusal for being busy that is saved in a receipt would be replayed without barring anything.
 - Reloading an unchanged library now writes the catalog, so it may get `OOM` in a full pool. Beside 48 such clients, a real load waited 1.7 s.
 - redis-py's `ClusterPubSub` had not recovered 18 s after a leave, and GLIDE's subscribers missed messages after one.
