@@ -2,7 +2,7 @@
 
 At 513b6629, an evening at 1.4 million requests a second had waits of seconds on a fresh pool of four times the data, and none on a tight one. The guess was first writes to the image, which is allocated but not filled.
 
-**It is still so at 7efdb31b, and writing the image once beforehand does not cure it.** The disk is slower under the roomy pool either way. Why is not established, and the product was not changed.
+It was still so at 7efdb31b, and writing the image once beforehand did not cure it. **[The cause](#the-cause) is the span that is written. [Cleaning young segments](#cleaning-young-segments) ended the failures, but a wait of 1.9 s remains in one run of three.**
 
 ## The runs
 
@@ -57,6 +57,49 @@ So my next guess is a cache or a limit on dirty data in the host, which the tigh
 
 To settle it, first leave the product out: write random bytes in laps over 4, 8 and 16 GiB, directly and with syncs, and compare the later laps. Then age a roomy pool, let it rest, and repeat these steps.
 If the span is the cause, try claiming the most recently freed segments first. Do not fill the image at the first start on this evidence: that took 24 to 26 s here.
+
+## The cause
+
+Without the product, one writer made direct, synced writes of 1 MiB of random bytes, in laps over three files in turn. There was one run. The figures are MB/s, for each GiB.
+
+| File | First lap | Later laps |
+|---|---|---|
+| 1 GiB | 1,429 | 1,954 to 2,091 |
+| Then 4 GiB | 1,397 to 1,441 | 1,982 to 2,205 |
+| Then 14 GiB | 1,285, 953, then 396 to 754 for 8 GiB, then about 1,800 | About 2,100 for 5 GiB, 1,378, then 449 to 683 |
+
+So the disk acts as a cache of about 6.5 GiB before a device of about 450 MB/s, and age matters little. A roomy pool cleaned only segments that were almost dead. So every append outlived the journal, and was written back to a new part of the image.
+
+**Claiming recently freed segments first was a wrong guess:** workers already did, and little was being freed.
+
+## Cleaning young segments
+
+Under skewed keys, two thirds of a log segment die while it is still in the journal. S191 cleans it then, so that the disk writes the survivors and not the whole. One run each, with 2 million keys, saturating `SET`s and the pool in RAM:
+
+| Bytes for each put, both copies | Journal | Placed | Written back | Sent to the pool |
+|---|---|---|---|---|
+| 3 times the data | 1,712 | 58 | 1,610 | 1,723 |
+| **With S191** | 1,732 | 467 | 266 | 2,189 |
+| That, at Zipf 0.8 | 2,257 | 913 | 226 | 3,055 |
+| 1.5 times | 1,777 | 1,266 | 284 | 2,962 |
+| With S191 | 1,758 | 1,245 | 269 | 2,947 |
+
+So a roomy pool's disks write 27% less, and its images 56% less. **It costs 27% more bytes sent,** which is still less than a tight pool sends. Its CPU was not measured. A tight pool is unchanged.
+
+On the disk, with a fresh pool of 4 times the data, 8 s of flood and then 7 s at 1.4 million, in three alternating pairs:
+
+| | Without | With S191 |
+|---|---|---|
+| CPU seconds withheld | 11.1, 0.4, 0.6 | 1.8, 0.6, 1.9 |
+| The flood, thousand `SET`s a second | 243, 261, 257 | 251, 341, **153** |
+| Thousands served a second | 789, 978, 753 | 1,399, 1,293, 1,399 |
+| Failed requests, thousands | 1,136, 402, 267 | 0, 0, 0 |
+| `GET` p99, ms | failed in all | 270, **1,835**, 10 |
+
+A whole evening on a roomy pool was not run. The rule does nothing for even keys, or where the data is many times the journals, as at full size. There each put is still written twice.
+
+- Raising the bar for all victims was rejected on paper: even keys would be cleaned as in a tight pool, and no byte saved.
+- The first version took three quarters of any journal for usable. With journals of 128 MiB it sent 250 bytes more a put and saved none, and it used up the garbage that a test of idle owners needs. Write-back's margin is now left out.
 
 ## The commands
 
