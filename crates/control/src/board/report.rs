@@ -15,7 +15,7 @@ use crate::worker::{Identity, State, Zone};
 pub const LIST_LIMIT: usize = 4;
 /// Below this many requests a second for one slot, any node copes alone.
 pub const LEAST_HOT_RATE: f64 = 30_000.0;
-/// A worker will soon be short once it is this busy. That is at about 70% of its capacity (journal/busyness.md).
+/// A worker will soon be short once it is this busy. See journal/busyness.md.
 pub const NEAR_PERCENT: u8 = 60;
 const OVERRUN_PERCENT: u8 = 85;
 

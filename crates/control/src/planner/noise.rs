@@ -16,7 +16,7 @@ const MEMORY: Duration = Duration::from_millis(1500);
 /// A third of a normal distribution lies within 0.43 standard deviations, and three of those are taken for chance.
 const CHANCE: f64 = 3.0 / 0.43;
 /// In fair shares. A worker that has so much more is likely to be saturated soon, however unsteady the measure.
-pub const MOST_NOISE: f64 = 0.5;
+const MOST_NOISE: f64 = 0.5;
 
 #[derive(Default)]
 pub struct Noise {

@@ -107,12 +107,17 @@ impl Traffic {
 
     /// Those that are short of capacity, or soon will be. One may come twice.
     pub fn short(&self) -> impl Iterator<Item = CellId> {
-        self.limited.iter().copied().chain(self.saturated())
+        let delayed = self.delayed.iter().filter(|cell| self.held_up_at.contains_key(cell));
+        self.limited.iter().chain(delayed).copied().chain(self.saturated())
     }
 
     /// Their rates show what they can serve, and not what is asked of them. Balancing by those would feed the slowest
     /// and never settle, and each move would send waiting requests to the back of another queue.
+    /// While any is pressed, those that are only delayed are not among them, or a slow pool would leave nobody to relieve it.
     pub fn saturated(&self) -> impl Iterator<Item = CellId> {
-        self.saturations.keys().copied()
+        self.saturations
+            .keys()
+            .copied()
+            .filter(|cell| self.pressed.is_empty() || !self.delayed.contains(cell))
     }
 }

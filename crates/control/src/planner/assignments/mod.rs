@@ -16,7 +16,7 @@ use super::fleet::Fleet;
 use super::line::{Line, is_within, owns_any};
 use super::moves::Backlog;
 use super::need::{Debt, Need, Reason};
-use super::noise::{MOST_NOISE, Noise};
+use super::noise::Noise;
 use super::pace::Pace;
 use super::prices::Prices;
 use super::strain::common_scale;
@@ -47,6 +47,8 @@ const PERSISTENT: Duration = Duration::from_secs(1);
 const CONFIRMED: Duration = Duration::from_millis(300);
 /// M10: a shift is no such change, and what one worker has gained another has usually lost. That one reports within this long.
 const AFTER_A_SHIFT: Duration = Duration::from_millis(40);
+/// M25: in fair shares. A worker that is only delayed may still have more than its clients' windows let it serve.
+const DELAYED_MARGIN: f64 = 0.3;
 
 /// What a worker has said of itself.
 #[derive(Clone, Copy, Default)]
@@ -78,6 +80,8 @@ pub struct Assignments {
     heirs_reviewed_at: Option<Instant>,
     /// The workers that the balancer wants to relieve, and when it will have its way.
     relief_at: BTreeMap<CellId, Instant>,
+    /// When it last had.
+    relieved_at: Option<Instant>,
 }
 
 impl Assignments {
@@ -109,6 +113,7 @@ impl Assignments {
             has_guests_to_review: true,
             heirs_reviewed_at: None,
             relief_at: BTreeMap::new(),
+            relieved_at: None,
         }
     }
 
@@ -298,6 +303,7 @@ impl Assignments {
             Some(_) => (self.balancer(fleet).finish().0, None),
             None => self.relieve(fleet, &before, now),
         };
+        self.relieved_at = relieved.map(|_| now).or(self.relieved_at);
         let is_housing = before.iter().any(|spot| matches!(spot, Spot::Orphaned | Spot::Draining));
         let reason = levelling.or(is_housing.then_some(Reason::Leave)).or(relieved.map(Reason::Shortage));
         match after == before {
@@ -319,7 +325,13 @@ impl Assignments {
     fn relieve(&mut self, fleet: &Fleet, before: &[Spot], now: Instant) -> (Vec<Spot>, Option<CellId>) {
         let short = BTreeSet::from_iter(self.traffic.short().filter_map(|cell| fleet.bin(cell)));
         let margin = |bin: Bin| match fleet.receivers()[bin] {
-            cell if self.traffic.is_only_delayed(cell) => (bin, MOST_NOISE),
+            // Those that nearly qualify go along with another's relief, or each would have its own at some later time.
+            cell if self.traffic.is_only_delayed(cell)
+                && is_within(2 * PERSISTENT, self.relieved_at, now) =>
+            {
+                (bin, self.noise.share())
+            }
+            cell if self.traffic.is_only_delayed(cell) => (bin, self.noise.share().max(DELAYED_MARGIN)),
             cell if self.traffic.shifted_at(cell, now).is_some() => (bin, 0.0),
             _ => (bin, self.noise.share()),
         };

@@ -409,7 +409,7 @@ fn workers_that_are_late_in_turn_do_not_keep_a_levelling_going() {
 #[test]
 fn queues_that_all_workers_have_move_only_a_gross_imbalance() {
     for (rate, stands_alone, is_relieved) in
-        [(5600.0, true, true), (5600.0, false, false), (9000.0, false, true)]
+        [(5200.0, true, true), (5200.0, false, false), (6400.0, false, true)]
     {
         let (mut rig, states) = (Rig::new(4), [Active; 4]);
         rig.settle(&states);
@@ -445,4 +445,18 @@ fn time_without_a_core_is_no_cost_to_a_worker_that_has_time_to_spare() {
         prices.note_reports((0..).zip(&reports), |_| 1.0, Instant(0) + Duration::from_millis(100 * tenth));
     }
     assert!(prices.of(3, true) == 1.0 && prices.of(4, true) > 2.0);
+}
+
+#[test]
+fn a_worker_that_has_no_time_is_relieved_though_all_the_others_queue() {
+    let (mut rig, states) = (Rig::new(4), [Active; 4]);
+    rig.settle(&states);
+    let waits = Effort { limit: Limit::Pool, busy_percent: 35, ..Effort::default() };
+    let report = |cell| Report {
+        other_rate: Rate::new(if cell == 0 { 8000.0 } else { 4000.0 }),
+        effort: if cell == 0 { Effort::strained_if(true) } else { waits },
+        ..Report::new(worker(cell, Active).identity)
+    };
+    rig.assignments.note_loads((0..).zip(&Vec::from_iter((0..4).map(report))), rig.now);
+    assert!(rig.settle(&states)[0] <= 11);
 }
