@@ -1,50 +1,95 @@
-# Heirs that are planned beforehand
-
-This is a design, and one pure function. The planner does not use either yet.
+# Failures that are planned beforehand
 
 ## The problem
 
-A lost zone costs 2.3 times the necessary moves on real processes. In [the simulator's evening](simulated-processor.md#todays-figures) it costs 2.6 times, and a lost node 1.9 to 2.8.
-The extra moves come in the seconds when capacity is least. In one seed, a zone's 71 takeovers were followed by 180 handovers, in 19 rounds of new goals.
+A lost zone cost 2.0 to 3.3 times the necessary moves on real processes, and 2.2 times in [the simulator's evening](simulated-processor.md). The extra moves came in the seconds when capacity was least.
+Heirs followed a ring, which knows neither load nor zone. The planner then levelled the fleet while takeovers were still coming in: one run set new goals six times in 1.5 s.
 
-Heirs follow a ring, which knows neither load nor zone. A survivor that stands behind several lost nodes inherits from them all. The planner then levels the fleet while takeovers are still
-coming in, and again for each that it had not seen.
+The limit is one move for each partition that was lost, and one for each that returns.
 
-## The function
+## The design
 
-[`experiments/planned_heirs.rs`](../experiments/planned_heirs.rs) takes each partition's weight and **home**, which is the worker that the balancer chose, and each worker's zone. It gives each partition an heir in another zone.
-It cuts each worker's partitions into twelve lots of equal weight, and deals a zone's lots, the heaviest first, to whichever worker would have least without that zone.
-Old heirs stay unless new ones would lower the greatest load after some loss by more than the noise.
+The rules are M22 to M24 and M26, in [the control plane](../docs/internals/control-plane.md#planned-failures).
 
-The table has the greatest load over the survivors' mean, just after the worst loss and before any levelling. Each figure is the mean of 20 fleets in three zones, with skewed keys.
-The ring is a model of `succession/order.rs`, in which each worker has one run of partitions.
+| Question | Choice | The others |
+|---|---|---|
+| How do heirs reach the workers? | After the fields that 513b6629 reads, and only while all workers know them | A new level would make operators raise it for something on which no answer rests |
+| Which of the workers with room? | The next in the ring | The first design took the lightest anywhere. Each would watch twelve owners on any members |
+| How soon does the ring follow? | After two beats | With one, heirs raced in one evening of four. Two split the seats that were left, and a partition waited 0.8 s |
+| When does a home lapse? | At the next levelling | A timer gains nothing: an old home is as good as if its worker had never failed |
+| Do leavers keep homes? | No | After a shrink, the next evening's joiners would each claim a quarter of a share |
+| Does a small loss come back? | No | A worker that cannot reach some partitions' data would be sent just those, again and again |
 
-| Workers, partitions | Before | One worker: ring | Planned | One zone: ring | Planned |
-|---|---|---|---|---|---|
-| 12, 1,024 | 1.02 | 1.18 | 1.10 | 1.53 | 1.02 |
-| 16, 256 | 1.07 | 1.27 | 1.15 | 1.67 | 1.03 |
-| 24, 8,192 | 1.02 | 1.22 | 1.07 | 1.75 | 1.04 |
-| 96, 8,192 | 1.05 | 1.32 | 1.14 | 2.40 | 1.01 |
+The greatest load over the survivors' mean, just after the worst loss. Each figure is the mean of 20 model fleets in three zones, with skewed keys.
+The ring's are from the first design's model, and the others from `the_loss_of_any_worker_or_zone_leaves_the_fleet_level`.
 
-So the ring leaves the fleet beyond the balancer's limit of 1.14 after every kind of loss, and must be followed by moves. With 96 workers at half their capacity, a lost zone asks one survivor for 180% of what it can serve.
-Planned heirs would ask 76%. After one worker's loss they leave the fleet at about that limit, so a takeover is final only if no levelling follows it.
+| Workers, partitions | One worker: ring | Planned | One zone: ring | Planned |
+|---|---|---|---|---|
+| 12, 1,024 | 1.18 | 1.07 | 1.53 | 1.04 |
+| 16, 256 | 1.27 | 1.12 | 1.67 | 1.05 |
+| 24, 8,192 | 1.22 | 1.11 | 1.75 | 1.06 |
+| 96, 8,192 | 1.32 | 1.15 | 2.40 | 1.03 |
 
-## The rest of the design
+## The wasted moves had a use
 
-1. **The plan carries homes and heirs,** as runs. Workers cannot compute heirs themselves, since only the planner knows the weights. Reports need the worker's zone: today they have only the slots that are far from it.
-   Both formats are positional, so this needs a new level. Until all workers have it, the ring stays.
-2. **The planned heir has rank 0, and the ring follows it.** So a dead heir, a lost planner or a stale plan costs one beat more than today, and the seats still decide.
-3. **A takeover starts no levelling.** Only a worker that is short of capacity gives anything away (M1). This deletes `Reason::Takeover`, the debts in `need.rs`, and the wait for further takeovers.
-4. **A home outlives its worker.** A worker that returns, or a new one in the same zone, gets the lost one's homes, with no pass of the balancer. Homes that nobody has claimed for some minutes are dropped, and their heirs become the homes.
-5. **Heirs are planned again** after homes change, and while any are absent, for the fleet that is left.
+With no move after a takeover, a freeze made 3.3% of its requests late, where it had been 1.3%. A client learns nothing from a frozen node, and goes on sending to it until a request times out.
+The old levelling redirected it, so it fetched the map a second sooner. One deliberate move does as well (M26).
 
-## Open questions
+A client must ask for that partition to hear of it. With thousands of partitions and even traffic, one may be too few. That is not measured.
 
-- **Watching.** A worker now watches a few neighbours, whose partitions mostly share its seats. The function deals lots anywhere in the fleet, so a worker would read about twelve owners' beats on any members.
-  In a wide pool it should prefer heirs that already have links to the lot's seats. Its cost in evenness is not measured.
-- **Nearness (C25) and bars (M6)** are ignored. An heir should be in a zone that has one of the partition's copies, and there is often only one such zone besides the owner's.
-- **Slot maps** grow by up to twelve runs for each lost worker, against eight today, until it returns.
-- **A return meets M6.** A frozen worker's connections may have redirected its own slots, and the heir's will have done so before the takeover.
-- **Weights.** They are still request rates. CPU time for each partition would replace prices (M7), and is a separate change.
+## Measured
 
-It should be built only if `tenure-sim evening --loses-a-zone` shows at most 1.2 times the necessary moves in every phase, with no more late requests.
+`tenure-sim evening --weight 100 --loses-a-zone`, 16 seeds each, at a57e74c4 and just before fcda0948. Those builds differ in other work too. No request failed.
+
+| Phase | Times the necessary moves: before | After | Late: before | After |
+|---|---|---|---|---|
+| 4 become 16 | 1.06 | 1.06 | 0.31% | 0.26% |
+| One is killed | 1.98 | 1.10 | 0.01% | 0.01% |
+| A new one joins, in any zone | 1.11 | **1.33** | 0.01% | 0.01% |
+| One is frozen | 2.14 | 1.15 | 1.35% | 1.35% |
+| It thaws | 1.26 | 1.06 | 0.01% | 0.01% |
+| A zone is frozen | 2.22 | 1.17 | 20.2% | 13.5% |
+| It returns | 1.01 | 1.06 | 0.06% | 0.01% |
+| 16 become 4 | 1.69 | 1.44 | 4.4% | **8.3%** |
+
+A lost zone's longest wait fell from 4.5 to 2.4 s.
+
+Each part was also switched off alone, for 8 seeds. A lost zone's late requests vary by about three points between such sets.
+
+| Without | Freeze: moves, late | Zone lost: moves, late | Zone back: moves |
+|---|---|---|---|
+| Nothing | 1.14, 1.3% | 1.13, 15.6% | 1.05 |
+| Planned heirs | 1.29, 1.4% | 1.37, 23.0% | 1.06 |
+| Homes | 1.14, 1.4% | 1.08, 13.4% | 1.20 |
+| The move that alerts clients | 1.38, 3.3% | 1.20, 17.3% | 1.11 |
+| [The margin for noise](standing-still.md#noise) | 1.35, 1.5% | 1.19, 17.7% | 1.06 |
+
+So most of the moves are saved by not levelling, and most of the late requests by the heirs.
+
+On real processes, twelve compute nodes on three shared cores served 150,000 requests a second, and a zone was stopped for 15 s. The figures are moves over a third of the partitions. No request failed.
+
+| | Loss | Return |
+|---|---|---|
+| Before, with one core fewer and 100,000 a second | 2.03, 3.27, 2.09 | 1.77, 1.11, 2.11 |
+| Before | 1.96 | 1.66 |
+| After | 0.98, **1.22**, 0.85 | 0.97, 1.16, 0.82 |
+
+The aim was 1.2. In the run that missed it, one survivor was short of capacity for a moment, and was relieved.
+
+Six nodes were also rolled from 513b6629 under load, with four kills and one step back. None of 1.7 million answers was wrong, and no request failed.
+
+## Wrong guesses
+
+- **That a worker which fails is only ever dead.** A new planner found a frozen one unreachable first, took that for a leave, and levelled. A leaver now counts only if it has partitions.
+- **That a zone's workers return together.** The first had a twelfth of the partitions, which was too little beside a mean of nine workers. Empty places and joiners now count.
+- **That an heir with 1.2 times the mean load has been unlucky.** Two runs moved 33 and 49 partitions for that, while the script's one hot key is most of a share. It must now have too many partitions as well.
+- **That the planner would get smaller.** It grew by about 640 lines, since prices [had to stay](standing-still.md#noise).
+
+## Open
+
+- **The shrink may be worse.** Its late requests range from none to a quarter between seeds, and sets of eight gave 1.6% to 11%. At this weight four survivors are saturated by their cold caches, and are levelled by the loads of that moment.
+  [`levelling-beyond-the-noise.patch`](../experiments/levelling-beyond-the-noise.patch) gives levellings a margin for noise. It has not been run.
+- A joiner in another zone than the lost worker's still levels the fleet.
+- A worker that was frozen may wait 5 s for its partitions, until the lateness of its beats has faded.
+- The ring itself knows no zones, and none of this has run on separate machines.
+- These rules have tests in the simulator, but no sabotage.

@@ -63,3 +63,31 @@ Each of `brief_shortages_of_different_workers_do_not_add_up` and `workers_that_a
 **The moves were not what failed the requests,** which had been the guess. With such stops at 700,000 a second, on a host that also withheld five cores, the old build moved 71,000 slots and failed 15.5 million requests.
 A draft with the first fix and [M13](bugs/B123-shrinking-waits-longer.md#one-slice-a-turn-m13) moved 53,000, and failed 16.7 million. In both, nearly all errors were the clients' time-outs of 250 ms, and under 100,000 a second were answered
 long after the load had fallen to 175,000. What kept answers that slow was not found. It did not show with the pool in RAM on three cores.
+
+## Noise
+
+With the pool 5 ms away, and each of 24 nodes stopped for a fifth of its time, 3.4, 6.1 and 6.2 partitions a second moved with no event. The mean node was a third busy. We logged every report of those three runs, and found four causes.
+
+| Cause | Cure (M25) |
+|---|---|
+| Prices reached 1.7 to 2.0, for seconds at a time, since busyness includes time without a core | A price rises only while its worker is 60% busy |
+| A worker with one hot partition took each stall for a shift. It reported 0.1 to 3.4 shares, was given partitions at the low end, and shed them again | A shift must be four times what the samples stray by |
+| A third to a half of all reports had a limit, so each small imbalance was relieved at some random time | While most workers are held up, those with time to spare shed only above 1.3 shares |
+| Backlogs after a takeover seemed to be loads | An excess must be beyond the measured noise |
+
+**CPU time would be a worse weight than requests.** It was to replace prices. But over time, a worker's share of the requests varied by 5% to 10%, its CPU time for a request by 10% to 12%, and its busy time for one by 16% to 21%.
+CPU time is biased too, since a lighter worker takes smaller batches. One with half the median load spent 1.8 times as much on a request, and one with 1.3 times spent 0.8.
+
+| Build | Moves a second, in 30 s | Failed requests |
+|---|---|---|
+| Before | 3.4, 6.2, 6.1 | 4,122, 201, 0 |
+| With a limit of 1.5 shares | 0.5, 0.7, 0, 0.2 | 0, **23,550**, 0, 0 |
+| With 1.3, and any worker that only queues able to take | 0, 0, 0 | 0, 0, 0 |
+
+The machine was shared, and was quietest for the last row. The four cures were not measured apart on real processes.
+
+In the run that failed requests, the median took over 50 ms. A client's window then caps a worker's rate near 1.5 shares, and workers that all queue all counted as saturated, so none could take anything. The old build failed 1.3 million so, in a run with twelve nodes.
+At full size, a worker at 100% of its core went unrelieved for 46 s, probably for the same reason.
+
+Letting any such worker take would feed one whose own link is slow. So the last row's rule was narrowed: they take only while some worker is pressed. That has a unit test, and no run of this load.
+A fleet in which all queue all the time, and none is pressed, still moves nothing.
