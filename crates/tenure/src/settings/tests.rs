@@ -14,15 +14,29 @@ fn refusal(words: &[&str], variables: &[(&str, &str)]) -> String {
     format!("{:#}", read(words, variables).unwrap_err())
 }
 
-/// With its subcommand's name, its own and its variable's.
+/// With its subcommand's name, its own and its variable's. A pattern of keys may be any text, so it has its own test.
 fn for_every_flag(test: impl Fn(&Arg, &str, &str, &str)) {
     let mut command = Cli::command();
     command.build();
     for subcommand in command.get_subcommands() {
         for flag in subcommand.get_arguments().filter(|it| is_switch(it) || it.get_action().takes_values()) {
             let (Some(long), Some(variable)) = (flag.get_long(), variable_of(flag)) else { continue };
-            test(flag, subcommand.get_name(), &format!("--{long}"), &variable);
+            if flag.get_value_names().is_none_or(|names| names[0] != "GLOB") {
+                test(flag, subcommand.get_name(), &format!("--{long}"), &variable);
+            }
         }
+    }
+}
+
+#[test]
+fn a_pattern_of_keys_is_taken_as_it_is_or_refused() {
+    for pattern in ["trip:*", "user:a@b.c:*", "https://*", "a # b"] {
+        let flag = format!("--match={pattern}");
+        assert_eq!(read(&["rewind", &flag], &[]).unwrap().words, ["tenure", "rewind", &flag]);
+    }
+    for form in ["_\r", "_\r\n", " _ ", "\u{feff}_", "_\u{a0}", "\"_\"", "'_'\r", "“_”"] {
+        let said = refusal(&["rewind", &format!("--match={}", form.replace('_', "trip:*"))], &[]);
+        assert!(said.starts_with("--match") && said.contains("square brackets"), "{said}");
     }
 }
 

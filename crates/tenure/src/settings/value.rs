@@ -53,16 +53,21 @@ pub fn tidy(flag: &Arg, value: &OsStr) -> Result<OsString> {
         ensure!(is_path && is_plain, "it is not UTF-8 text");
         return Ok(value.into());
     };
-    if is_named("URL") && text.contains(":/") {
-        return insist_on_plain(unquote(text)).map(Into::into);
+    let is_login = text.contains('@') && text.contains(':') || text.to_lowercase().contains("password=");
+    if is_named("URL") {
+        ensure!(
+            !is_login,
+            "the URL must not hold credentials, and is not shown; set them in the environment"
+        );
+        if text.contains(":/") {
+            return insist_on_plain(unquote(text)).map(Into::into);
+        }
     }
     if is_path || is_named("URL") {
         return tidy_path(flag, text).map(Into::into);
     }
     ensure!(
-        !(text.contains("://")
-            || text.contains('@') && text.contains(':')
-            || text.to_lowercase().contains("password=")),
+        !(text.contains("://") || is_login),
         "it looks like a URL or a login, and is not shown in case it holds a password. An address is HOST:PORT, and a \
          password goes in a file"
     );
