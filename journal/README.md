@@ -164,6 +164,7 @@ Read these first, in order.
 | File | Decides |
 |---|---|
 | [fresh-pools](fresh-pools.md) | Why a fresh, roomy pool is slow |
+| [what-the-disk-costs](what-the-disk-costs.md) | Where a commit's time goes |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Throughput before and after the fixes in bugs/ |
 | [assumptions](assumptions.md) | Which bugs no server can prevent, and the attempt to break each argument |
 | [changed-tests](changed-tests.md) | Which changed tests were looser, and how each was restored |
@@ -173,6 +174,8 @@ Read these first, in order.
 | [simulated-processor](simulated-processor.md) | What simulated work costs, and the simulated evening |
 | [breaking-the-fixes](breaking-the-fixes.md) | An independent attempt to break each fix since 513b6629 |
 | [recorded-check-of-1372c49e](recorded-check-of-1372c49e.md) | The recorded loads under faults, and an attempt to break the rule for given-up writes |
+| [recorded-check-of-a858e1ad](recorded-check-of-a858e1ad.md) | The same for bridges, shared connections and the archive |
+| [checks-of-changed-tests](checks-of-changed-tests.md) | Whether each changed test is as strict as before |
 | [outside-check](outside-check.md) | Checking the promises with no code in common, and each run's results |
 | [generating-load](generating-load.md) | Load that measures the server and not the generator |
 | [checking-every-answer](checking-every-answer.md) | Checking linearizability at a benchmark's rates |

@@ -41,6 +41,7 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B406](B406-tests-assume-a-quick-machine.md) | Tests that assumed a quick machine | Six tests still fail when their nodes have a small part of a core. Two failures did not repeat |
 | [B423](B423-waiter-of-two-keys-passes.md) | A client that waits for two keys passes an earlier one | Not if a push comes during its try |
 | [B444](B444-celery-exits-after-outage.md) | A Celery worker exited for good after an outage of 5 s | Not for a worker with a write in flight |
+| [B529](B529-full-pool-refuses-expire.md) | A full pool refused `EXPIRE`, and `status` did not say that it was full | A run of them can still get `OOM` |
 | [B560](B560-hasty-write-lands-late.md) | A write with a short time-out landed late | Time-outs under 200 ms are against [an assumption](../../docs/promises.md#assumptions) |
 
 ## Fixed
@@ -248,7 +249,6 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B524](B524-locked-congestion-control.md) | A locked congestion control failed every connection |
 | [B525](B525-gateways-hide-requests.md) | Gateways hid requests from monitoring and the slow log (also B526), and `status` dropped hot keys (B528) |
 | [B527](B527-gateway-restart-refuses.md) | A gateway's restart refused connections |
-| [B529](B529-full-pool-refuses-expire.md) | A full pool refused `EXPIRE`, and `status` did not say that it was full |
 | [B530](B530-paused-node-wedges-lane.md) | A short pause stops a node's way to a partition for good |
 | [B540](B540-accepted-loss-forgets-a-receipt.md) | After an accepted loss, a repeated write ran twice |
 | [B541](B541-closing-client-fails-gatherers.md) | A client that closed during a long `MGET` failed those that waited behind it |

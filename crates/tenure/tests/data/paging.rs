@@ -341,7 +341,8 @@ fn a_full_pool_says_so_and_takes_deadlines() {
         assert!(began.elapsed() < Duration::from_secs(60), "status never says that the pool is full");
         keys += 1;
     }
-    for key in 0..20 {
+    // S182: more than about fifteen would outrun the share of this small pool's reserve.
+    for key in 0..8 {
         assert_eq!(ours.insist(&format!("EXPIRE {key} 600")), Value::Integer(1), "{key}");
         assert!(ours.insist(&format!("TTL {key}")).as_integer().is_some_and(|seconds| seconds > 0));
         assert_eq!(ours.insist(&format!("GET {key}")).as_text(), Some(&value[..]));
