@@ -135,3 +135,46 @@ run --set 'event=[] shape=[[0,1]] warmup_s=1 duration_s=4 cluster.compute=12 str
     --step "$flood duration_s=6" --step 'closed=2000 stream.0.mix=[0,1,0]' --step 'closed=6000 warmup_s=2' \
     --step 'closed=2000 pool.0.depth=1 pool.0.connections=224' --step rate=1000000
 ```
+
+## At f891e468 and baa287b2
+
+These builds have prompt commits, bridges, planned heirs, and [S190 and S191](what-the-disk-costs.md). They ran in turn with 7efdb31b, as above, with the pool on the disk. No answer was wrong.
+**The host withheld so much CPU that these runs show neither a gain nor a cost,** so the manual keeps its older figures.
+
+| The evening, multiplexed, at a peak of 900,000 | 7efdb31b | baa287b2 |
+|---|---|---|
+| CPU seconds that the host withheld | 203, 281, 268 | 140, 461, 243 |
+| Late windows, of ten | 10, 10, 10 | 9, 10, 10 |
+| Failed requests, millions | 0.99, 5.5, 1.1 | 0, 7.2, 0.48 |
+| Longest wait, s | 5.9, 6.2, 6.0 | 5.0, 8.3, 8.3 |
+
+Both collapse on such a host. The pooled evening was not run.
+
+| Twelve steady nodes, in steps of 3 s, thousands a second | 7efdb31b | f891e468, linked with fat LTO |
+|---|---|---|
+| CPU seconds that the host withheld | 95, 60, 67 | 78, 55, 30 |
+| Only `SET`s | 246, 286, 229 | 244, 275, 290 |
+| Multiplexed with 32,000 in flight | 1,665, 1,713, 1,710 | 1,649, 1,900, 1,932 |
+| Pooled with 2,000 in flight | 311, 366, 338 | 303, 392, 411 |
+
+Just after those, the floor had a `GET` p99 of 5.9, 5.8 and 1.9 ms at a steady 900,000, as the host grew quiet.
+
+**The one quiet evening missed.** At 1.2 million, with 1.3 CPU seconds withheld, f891e468 had five late windows, a `GET` p99 of 11 ms, and a longest wait of 0.29 s. No request failed.
+Its seconds had 4.6 to 16 ms all through the peak, after a flood that had met [the disk's slow range](fresh-pools.md#the-cause). It had no control. On another quiet machine, with half the generator's threads, 7efdb31b had one late window at 1.1 million. **So a loss is not ruled out.**
+
+Two changes were also timed alone, in three alternating pairs:
+
+| Prompt commits and fat LTO: pool in RAM, steps of 2 s | Before | After |
+|---|---|---|
+| CPU seconds withheld | 33, 6.7, 0.9 | 12, 2.1, 7.7 |
+| Saturated and multiplexed, thousands a second | 2,317, 2,763, 2,726 | 2,675, 3,050, 2,873 |
+| Saturated and pooled | 536, 519, 549 | 571, 571, 572 |
+| The flood of `SET`s | 613, 702, 722 | 673, 645, 616 |
+| `GET` p99 at 2 million, ms | 68, 5.1, 4.2 | 4.4, 6.0, 96 |
+
+| Bridges, in an early form: pool on the disk, steps of 6 s | Before | After |
+|---|---|---|
+| CPU seconds withheld | 5.3, 5.9, 2.0 | 3.0, 1.6, 1.5 |
+| The flood, thousand `SET`s a second | 242, 240, 235 | 332, 314, 284 |
+| `GET` p99 at a million, ms | 12, 18, 8.4 | 22, 14, 15 |
+| Disk MB/s there | 365, 373, 388 | 427, 419, 413 |
