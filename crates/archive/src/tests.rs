@@ -138,6 +138,10 @@ impl Archiver {
             return *self = Archiver::start(archive);
         }
         assert!(archive.append(&sealed).unwrap(), "a commit whose answer was lost is still ours");
+        // As the command's retention does: a rival that slept for longer than is kept has filled a deleted commit's place.
+        if archive.newest().unwrap().unwrap().first > sealed.commit().number {
+            return *self = Archiver::start(archive);
+        }
         let oldest = sealed.commit().coverage.until.less(KEEP_SECONDS);
         self.ledger.forget(oldest, archive.start_for(sealed.commit(), oldest).unwrap());
         archive.delete_before_first(sealed.commit()).unwrap();
