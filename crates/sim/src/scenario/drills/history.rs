@@ -394,6 +394,19 @@ pub async fn follow_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> 
         return Err("a new owner did not expect the reader".into());
     }
 
+    // H13: it moves twice before the reader asks again.
+    let before = script.heard.borrow().len();
+    for _ in 0..2 {
+        script.write(SHORT).await?;
+    }
+    for _ in 0..2 {
+        script.crown(script.owner().succeed().await?);
+    }
+    let is_whole = script.read_page(1 << 20, None).await?.is_some();
+    if !is_whole || script.heard.borrow()[before..].iter().any(|(_, second)| second.is_none()) {
+        return Err("a batch lost its time in two moves".into());
+    }
+
     for _ in 0..ROUNDS {
         let is_reading = Cell::new(!dice.one_in(3));
         let read = async {
