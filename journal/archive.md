@@ -73,3 +73,26 @@ Giving up a hold one segment at a time was rejected. A reader that had gone woul
 
 ## Measured
 
+All of this ran on four cores of a busy 32-core machine, which the nodes, the load and the tools shared, with the dev profile and an archive in RAM. Times are hints.
+
+`scripts/measure-rewind.sh`, once for each size, with two copies in RAM:
+
+| Keys of 1 KB | Rewound | First copy | Rewind | Rewind's peak memory | Archiver's |
+|---|---|---|---|---|---|
+| 1 million | 100,000 | 5 s | 4 s | 263 MiB | 212 MiB |
+| 10 million | 1 million | 44 s | 35 s | 289 MiB | 232 MiB |
+
+Of those 35 s, about 15 went on fetching: every tenth key was wanted, so every block was. Writing took 14 s.
+
+Two evenings of 3, 6 and 12 nodes, with a kill and a freeze, 400,000 keys and a peak of 100,000 requests a second: no gap, no uncovered second, and a lag of at most 2 s. The archiver took 4.7 s of CPU for 680 MB in each.
+The first was before holds were narrowed.
+
+**Not measured:** what the archiver costs an evening at its peak rate, a pool of 16,384 partitions, and a distant object store.
+
+## Two quick moves
+
+The test that kills archivers while nodes fail left a second uncovered in 3 of 9 runs on busy cores. Each time, a takeover had been followed within 0.6 s by a move that evened the fleet.
+The third owner could not vouch for the first one's last batches, since the second might have written some with no stamp.
+
+A run's boundary cannot show where a stay ends, because a handover goes on in the same segment. So the second owner says it (H13): it stamps as it begins to serve, and a bit in the stamp says that it has written nothing without a time.
+That costs one small batch for each move, and only while there are readers.

@@ -67,6 +67,6 @@ A cursor names a member, a segment and an offset. A damaged one would be a read 
 
 A pool of `513b6629` went to this build, back, and forward again, with 200 writes at each stage. One cursor got all 600. The 200 that the old release wrote had no time, and that release's `check` passed.
 
-## Not measured
+## Since then
 
-The cost of a reader, and the gaps in an evening's moves. Both need the archiver.
+[The archive](archive.md#why-readers-met-gaps) counted the gaps, and changed how a new owner learns of readers and when holds end.
