@@ -87,7 +87,10 @@ Of those 35 s, about 15 went on fetching: every tenth key was wanted, so every b
 Two evenings of 3, 6 and 12 nodes, with a kill and a freeze, 400,000 keys and a peak of 100,000 requests a second: no gap, no uncovered second, and a lag of at most 2 s. The archiver took 4.7 s of CPU for 680 MB in each.
 The first was before holds were narrowed.
 
-**Not measured:** what the archiver costs an evening at its peak rate, a pool of 16,384 partitions, and a distant object store.
+With 16,384 partitions on only two nodes, and no writes, the archiver took a third of a core and 41 MiB, and a node 0.7 of a core in all. That bounds a request at about 85 µs. The archive grew by 70 bytes a second.
+A rewind of 50,000 keys there, three to a partition and through a gateway, took 29 s.
+
+**Not measured:** what the archiver costs an evening at its peak rate, 200,000 writes a second, and a distant object store.
 
 ## Two quick moves
 
@@ -95,4 +98,6 @@ The test that kills archivers while nodes fail left a second uncovered in 3 of 9
 The third owner could not vouch for the first one's last batches, since the second might have written some with no stamp.
 
 A run's boundary cannot show where a stay ends, because a handover goes on in the same segment. So the second owner says it (H13): it stamps as it begins to serve, and a bit in the stamp says that it has written nothing without a time.
-That costs one small batch for each move, and only while there are readers.
+That costs one small batch for each move, and only while there are readers. The test then passed 24 times of 24.
+
+A second can still go uncovered if the second owner dies before its stamp is saved, or if a reply ends between the two stamps.

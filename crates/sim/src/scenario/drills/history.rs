@@ -401,6 +401,8 @@ pub async fn follow_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> 
     }
     for _ in 0..2 {
         script.crown(script.owner().succeed().await?);
+        // An owner that dies before its first stamp is saved breaks the chain.
+        sleep(Duration::from_secs(1)).await;
     }
     let is_whole = script.read_page(1 << 20, None).await?.is_some();
     if !is_whole || script.heard.borrow()[before..].iter().any(|(_, second)| second.is_none()) {
