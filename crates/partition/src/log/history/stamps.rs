@@ -109,11 +109,9 @@ impl Partition {
         if let Some(newest) = index.tail.find(hash, || KEY) {
             return !newest.deleted;
         }
-        index.inherited.find(hash).first().is_some_and(|(_, newest)| {
-            newest.tally() == Tally::Neither
-                && newest.starts_value()
-                && newest.pointer(0).length() == RECORD_BYTES
-        })
+        // A client's key may have the same hash.
+        let newest = index.inherited.find(hash).iter().find(|(_, listing)| listing.tally() == Tally::Neither);
+        newest.is_some_and(|(_, newest)| newest.starts_value() && newest.pointer(0).length() == RECORD_BYTES)
     }
 
     /// What a batch that is about to leave must write besides. `in_flight` finds a key's newest write in the batches
