@@ -100,6 +100,8 @@ The third owner could not vouch for the first one's last batches, since the seco
 A run's boundary cannot show where a stay ends, because a handover goes on in the same segment. So the second owner says it (H13): it stamps as it begins to serve, and a bit in the stamp says that it has written nothing without a time.
 That costs one small batch for each move, and only while there are readers. The test then passed 24 times of 24.
 
-The new check in the drill failed in 11 of 500 seeds, for another cause. A new owner knows the inherited log only by hashes, and looked at the newest record with the stamp's hash. That can be a client's key. It now looks past those.
+The new check in the drill failed in 11 of 500 seeds, for another cause. A new owner knows the inherited log only by hashes, and looked at the newest record with the stamp's hash. That can be a client's key. It now looks past those. With that and H13, the drill tells of a gap in 8 of 700 seeds.
+
+Owners that know of no reader became so rare that the sabotage `H2.stay` took 218 seeds to be noticed. The drill now makes one, by a checkpoint from outside, and it takes two or three.
 
 A second can still go uncovered if the second owner dies before its stamp is saved, or if a reply ends between the two stamps.
