@@ -94,11 +94,13 @@ A rewind of 50,000 keys there, three to a partition and through a gateway, took 
 
 ## Two quick moves
 
+**This fix is not in the product yet.** It is [a patch](../experiments/time-through-two-moves.patch), which has passed the simulator's quick set and the archive's tests, but no whole CI run.
+
 The test that kills archivers while nodes fail left a second uncovered in 3 of 9 runs on busy cores. Each time, a takeover had been followed within 0.6 s by a move that evened the fleet.
 The third owner could not vouch for the first one's last batches, since the second might have written some with no stamp.
 
 A run's boundary cannot show where a stay ends, because a handover goes on in the same segment. So the second owner says it (H13): it stamps as it begins to serve, and a bit in the stamp says that it has written nothing without a time.
-That costs one small batch for each move, and only while there are readers. The test then passed 24 times of 24.
+That costs one small batch for each move, and only while there are readers. The test then passed 44 times of 44.
 
 The new check in the drill failed in 11 of 500 seeds, for another cause. A new owner knows the inherited log only by hashes, and looked at the newest record with the stamp's hash. That can be a client's key. It now looks past those. With that and H13, the drill tells of a gap in 8 of 700 seeds.
 
