@@ -95,9 +95,9 @@ fn an_heir_learns_of_the_reader_of_an_idle_partition() {
     for checkpoints in [0, 1] {
         with_members(3, 600, 1, async move |rig| {
             let (owner, mut random) = (rig.owner(0, 1 << 20).await, ChaCha8Rng::seed_from_u64(3));
-            let mut cursor = end_of(&owner, 0).await;
+            let (mut cursor, mut model) = (end_of(&owner, 0).await, Model::new());
             while owner.store.stats().checkpoints < checkpoints {
-                churn(&owner, &mut Model::new(), &mut random, 400, 2).await;
+                churn(&owner, &mut model, &mut random, 400, 2).await;
                 catch_up(&owner, &mut cursor).await;
             }
             for _ in 0..3 {
