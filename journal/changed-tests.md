@@ -214,3 +214,8 @@ Models that wrote none of these changes judged them, unless a row says otherwise
 
 Two tests of settings run over every flag, and `rewind --match` failed both: a pattern is never mended, and may look like a login. They now leave patterns out, and `a_pattern_of_keys_is_taken_as_it_is_or_refused` covers those.
 No earlier flag is left out. Nobody else has checked this change.
+
+## A write that is still being saved
+
+`a_write_that_is_said_to_have_ended_is_not_still_being_saved` freezes a memory node so that writes are in flight when a link breaks. With bridges it once gave up waiting for 64 such writes, since a frozen member no longer holds a write.
+It now runs on a pool that has too few segments for side logs, and asserts that nothing was bridged. Its timing, counts and check are the same.

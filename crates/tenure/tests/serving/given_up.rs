@@ -121,7 +121,10 @@ fn for_each_key(wire: &mut Wire, command: &str) -> Vec<Value> {
 
 /// An any-key port, and a link from there to a node that has some of the keys of [`for_each_key`].
 fn gateway() -> (Cluster, SocketAddr, Arc<Link>) {
-    let mut cluster = Cluster::start(1, 1);
+    gateway_beside(Cluster::start(1, 1))
+}
+
+fn gateway_beside(mut cluster: Cluster) -> (Cluster, SocketAddr, Arc<Link>) {
     let (port, (link, address)) = (cluster.add_with_port("--any-key-listen").1, Link::open());
     let node = cluster.fleet.add_compute_with(&["--advertise", &address.to_string()]).unwrap();
     link.target.set(cluster.fleet.address(node).unwrap()).unwrap();
@@ -149,7 +152,11 @@ fn a_forwarded_write_of_unknown_outcome_does_not_land_after_a_later_one() {
 #[test]
 fn a_write_that_is_said_to_have_ended_is_not_still_being_saved() {
     const KEYS: usize = 256;
-    let (mut cluster, port, link) = gateway();
+    // This pool has too few segments for side logs, so a frozen member holds a write until the log is cut.
+    let (mut cluster, port, link) = gateway_beside(Cluster::start_with(|config| {
+        (config.compute_nodes, config.threads) = (1, 1);
+        config.init_flags = ["--partitions", "64", "--segment-size", "128KiB"].map(String::from).into();
+    }));
     let (mut ended, mut turns) = (0, (0..3).cycle().map(NodeId::Memory));
     eventually("enough writes have ended unknown", || {
         let slow = turns.next().unwrap();
@@ -182,6 +189,7 @@ fn a_write_that_is_said_to_have_ended_is_not_still_being_saved() {
         ended += seen.len();
         ended >= 64
     });
+    assert_eq!(cluster.connect(2).counter("bridged_batches"), 0);
 }
 
 #[test]
