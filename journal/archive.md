@@ -94,8 +94,6 @@ A rewind of 50,000 keys there, three to a partition and through a gateway, took 
 
 ## Two quick moves
 
-**This fix is not in the product yet.** It is [a patch](../experiments/time-through-two-moves.patch), which has passed the simulator's quick set and the archive's tests, but no whole CI run.
-
 The test that kills archivers while nodes fail left a second uncovered in 3 of 9 runs on busy cores. Each time, a takeover had been followed within 0.6 s by a move that evened the fleet.
 The third owner could not vouch for the first one's last batches, since the second might have written some with no stamp.
 

@@ -94,7 +94,7 @@ A model that wrote none of these changes read their diffs. It ran none of the te
 | The count of takeovers from healthy owners, in `world/health.rs` | Stricter for an owner that has served, and **looser** for one that is still loading. Within 3 s of a takeover from a failed owner, any rival may now depose a healthy heir that has not finished. That is how B581 began, so `slow_takeovers_from_a_lost_zone…` sees only a storm that lasts longer or hits owners that serve. A bound on the excused takeovers would close this. |
 | The scene `time_out_as_a_write_is_forwarded` | **Looser.** The old form was right: 12 seeds of 1,500 showed a real late write. That is now B582, an open bug. The scene is its drill's last, so the others keep their weather. B582 has no test that shows it. |
 | `the_dashboard_the_alerts_and_the_autoscaler…` | Each file needs one metric, not two. It is stricter otherwise: three more files, and no exempt name. |
-| `archivers_that_are_doubled_and_killed…` | New since 7efdb31b, and **ignored** because B615 fails it. The load `rewinds` covers its faults, but not its demand for no gap. |
+| `archivers_that_are_doubled_and_killed…` | New since 7efdb31b. It was **ignored** at this check because B615 failed it, and runs again, unchanged, since the fix. The load `rewinds` covers its faults, but not its demand for no gap. |
 
 ### As strict
 

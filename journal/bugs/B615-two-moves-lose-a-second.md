@@ -4,4 +4,4 @@
 
 **Cause.** A takeover was followed by a move before the archiver had asked the heir. The third owner could not tell who had written the first one's last batches, so it gave them no time.
 
-**Open.** The test is ignored until [this patch](../../experiments/time-through-two-moves.patch) is applied. It adds H13, in [the archive's journal](../archive.md#two-quick-moves), which also says what remains. The simulator's drill `history` moves a partition twice between two requests.
+**Fixed** by H13, in [the archive's journal](../archive.md#two-quick-moves), which also says what remains. The simulator's drill `history` moves a partition twice between two requests.

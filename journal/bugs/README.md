@@ -18,7 +18,6 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B542](B542-tagged-scan-repeats.md) | A scan of every node for one hash tag repeats its keys | Caused by B507's fix. Ending the repeats brings that back |
 | [B582](B582-slow-network-hides-age.md) | A slow network can make a given-up write pass for a half-closed one | A cure is designed, and not built |
 | [B583](B583-pending-segments-stay.md) | An owner keeps a few segments that it never uses | Seen in one seed, and not traced |
-| [B615](B615-two-moves-lose-a-second.md) | Two quick moves leave a second that the archive does not cover | A patch is ready in experiments/ |
 | [B630](B630-relays-fall-behind.md) | At full size, relays of hot slots fall seconds behind | Not traced |
 | [B631](B631-no-moves-under-overload.md) | An overloaded, uneven fleet is not levelled | Not fixed |
 | [B632](B632-moves-take-a-minute.md) | At full size, a doubling takes over 20 s, and a shrink up to 90 | Not traced |
@@ -259,6 +258,7 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B580](B580-forwarded-write-lands-late.md) | Under overload, a forwarded write landed after its client had written again |
 | [B581](B581-takeovers-feed-themselves.md) | After a zone was lost, survivors took partitions from each other until it returned |
 | [B605](B605-report-with-far-slots-overflows.md) | A report with far slots could overflow its cell |
+| [B615](B615-two-moves-lose-a-second.md) | Two quick moves left a second that the archive did not cover |
 | [B640](B640-bridge-leaves-a-gap.md) | An owner's death during a bridge left a gap in the archive |
 | [B642](B642-empty-machine-cannot-be-repaired.md) | A machine of several members that came back empty could not be repaired |
 | [No number](long-reply-is-copied-in-one-turn.md) | A write's long reply is copied in one turn |

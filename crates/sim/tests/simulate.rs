@@ -135,6 +135,7 @@ const SABOTAGES: &[&str] = &[
     "H1.again",
     "H1.whole",
     "H12",
+    "H13",
     "H2",
     "H2.stay",
     "H3",

@@ -28,14 +28,15 @@ impl<O: Operation> Ownership<O> {
     #[inline]
     pub fn stage_stamp(&self, queues: &mut Queues<O>) {
         let Some(partition) = self.fenced() else { return };
-        // C5: no batch leaves a partition that is being given away, but for those that jobs were waiting for.
-        if !(partition.take_wanted_stamp() && self.serving().is_some()) && queues.staged.writes.is_empty() {
-            return;
-        }
         let unix_second = || {
             let time = Some(self.shared.clock.time()).filter(|time| !time.is_in_doubt())?;
             u32::try_from(time.earliest_ms / 1000).ok()
         };
+        // C5: no batch leaves a partition that is being given away, but for those that jobs were waiting for.
+        let is_wanted = partition.take_wanted_stamp() && self.serving().is_some() && unix_second().is_some();
+        if !is_wanted && queues.staged.writes.is_empty() {
+            return;
+        }
         if let Some(stamp) = partition.next_stamp(|hash, key| queues.flying.find(hash, key), unix_second) {
             queues.staged.write(stamp.hash, &stamp.key, stamp.value);
         }

@@ -119,6 +119,7 @@ impl<O: Operation> Store<O> {
             held.into_iter().for_each(|job| ownership.submit(job));
         }
         ownership.resume();
+        ownership.renew_stamp();
         Ok(())
     }
 

@@ -147,7 +147,6 @@ fn every_type_comes_back_and_a_rewind_can_be_undone() {
 }
 
 #[test]
-#[ignore = "B615: a partition that moves twice between two requests leaves a second uncovered"]
 fn archivers_that_are_doubled_and_killed_lose_nothing_while_nodes_fail() {
     let mut cluster = Cluster::start(16);
     let (keys, mut client) = (numbered("trip", 200), cluster.connect());

@@ -85,7 +85,7 @@ impl Partition {
     /// For a new owner, once it has settled the log, and before it frees anything.
     pub(crate) fn expect_readers(&self) {
         let (readership, until) = (&self.history.readership, Some(now() + GRACE));
-        if self.find_inherited_stamp() {
+        if self.has_stamp_since_checkpoint() {
             readership.expected_until.set(until);
         }
         if readership.has_readers() {

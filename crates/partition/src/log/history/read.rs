@@ -88,6 +88,7 @@ struct Unfinished {
     parts: Vec<u8>,
     /// `Some(None)` if it deletes the stamp.
     stamp: Option<Option<Stamp>>,
+    is_unbroken: bool,
     has_parting: bool,
 }
 
@@ -111,6 +112,7 @@ impl Unfinished {
             self.changes.push(Change { of: Changed::Page(id), value });
         } else if key == stamps::KEY {
             self.stamp = Some(Stamp::of(value.as_ref()));
+            self.is_unbroken = Stamp::is_unbroken(value.as_ref()) && !hooks::sabotaged("H13");
         } else {
             self.has_parting |= is_parting(&key);
         }
@@ -130,10 +132,12 @@ struct Draft {
 impl Draft {
     fn add(&mut self, partition: &Partition, batch: Unfinished, end: LogPosition) {
         if let Some(stamp) = batch.stamp {
-            // Stays do not recur, so all that lies between two stamps of one is its own.
-            if let Some((last, _)) =
-                self.cursor.stamp.zip(stamp).filter(|(last, new)| last.epoch == new.epoch)
-            {
+            // Stays do not recur, so all that lies between two stamps of one is its own. H13: so is all that lies
+            // before the next stay's first batch.
+            let follows = |(last, new): &(Stamp, Stamp)| {
+                last.epoch == new.epoch || batch.is_unbroken && last.epoch + 1 == new.epoch
+            };
+            if let Some((last, _)) = self.cursor.stamp.zip(stamp).filter(follows) {
                 self.batches[self.stamped_from..]
                     .iter_mut()
                     .for_each(|it| it.unix_second = Some(last.unix_second));

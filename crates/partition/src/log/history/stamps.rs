@@ -18,6 +18,8 @@ use crate::{Key, KeyHash, Partition, Value, Write};
 /// Short enough not to be counted, so that no `SET` looks for a mark on its account.
 pub(super) const KEY: &[u8] = b"w";
 const RECORD_BYTES: usize = 2 * UNIT;
+/// In a stored stamp's last byte, above its epoch. H13: its stay has written no batch that lacks a time.
+const UNBROKEN: u8 = 0x80;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Stamp {
@@ -34,12 +36,17 @@ impl Stamp {
     }
 
     pub fn decode(mut bytes: &[u8]) -> Option<Stamp> {
-        let stamp = Stamp { unix_second: bytes.try_get_u32_le().ok()?, epoch: bytes.try_get_u32_le().ok()? };
+        let (unix_second, word) = (bytes.try_get_u32_le().ok()?, bytes.try_get_u32_le().ok()?);
+        let stamp = Stamp { unix_second, epoch: word & !(u32::from(UNBROKEN) << 24) };
         (stamp.unix_second > 0).then_some(stamp)
     }
 
     pub fn of(value: Option<&Value>) -> Option<Stamp> {
         Stamp::decode(&value?.bytes)
+    }
+
+    pub fn is_unbroken(value: Option<&Value>) -> bool {
+        value.and_then(|value| value.bytes.last()).is_some_and(|byte| byte & UNBROKEN != 0)
     }
 }
 
@@ -54,7 +61,7 @@ pub(super) struct Stamps {
     saved: Cell<Option<Stamp>>,
     /// It has had readers. Until then a batch does not even look for a stamp in flight.
     may_have_any: Cell<bool>,
-    /// There is one behind the newest replay point, and behind that of a cycle which is under way.
+    /// One of its own lies behind the newest replay point, and behind that of a cycle which is under way.
     is_inheritable: Cell<bool>,
     /// The next batch is to leave even if it has nothing else.
     is_wanted: Cell<bool>,
@@ -74,13 +81,6 @@ impl Stamps {
 }
 
 impl Partition {
-    /// Whether the last owners had readers.
-    pub(super) fn find_inherited_stamp(&self) -> bool {
-        let is_found = self.has_stamp_since_checkpoint();
-        self.history.stamps.is_inheritable.set(is_found);
-        is_found
-    }
-
     /// For a cycle, whose checkpoint will take in all stamps so far.
     pub(crate) fn outdate_stamps(&self) {
         self.history.stamps.is_inheritable.set(false);
@@ -102,18 +102,16 @@ impl Partition {
         self.history.stamps.is_wanted.take()
     }
 
-    /// What is inherited is known only by its hash, so this is a hint.
-    fn has_stamp_since_checkpoint(&self) -> bool {
+    /// Whether the last owners had readers. What is inherited is known only by its hash, so this is a hint.
+    pub(super) fn has_stamp_since_checkpoint(&self) -> bool {
         let (index, hash) = (self.index.borrow(), self.site.hash_in(KEY, true).filed);
         // C8: what an heir has appended again is in its own tail.
         if let Some(newest) = index.tail.find(hash, || KEY) {
             return !newest.deleted;
         }
-        index.inherited.find(hash).first().is_some_and(|(_, newest)| {
-            newest.tally() == Tally::Neither
-                && newest.starts_value()
-                && newest.pointer(0).length() == RECORD_BYTES
-        })
+        // A client's key may have the same hash.
+        let newest = index.inherited.find(hash).iter().find(|(_, listing)| listing.tally() == Tally::Neither);
+        newest.is_some_and(|(_, newest)| newest.starts_value() && newest.pointer(0).length() == RECORD_BYTES)
     }
 
     /// What a batch that is about to leave must write besides. `in_flight` finds a key's newest write in the batches
@@ -145,7 +143,11 @@ impl Partition {
         if due == last && needs_no_other || last.is_some() && hooks::sabotaged("H2") {
             return None;
         }
-        let bytes = due.map(|stamp| Bytes::copy_from_slice(&stamp.encode()));
+        let bytes = due.map(|stamp| {
+            let mut bytes = stamp.encode();
+            bytes[Stamp::BYTES - 1] |= if stamps.last_epoch.get().is_some() { UNBROKEN } else { 0 };
+            Bytes::copy_from_slice(&bytes)
+        });
         let value = bytes.map(|bytes| Value { kind: 0, deadline_ms: None, bytes });
         Some(Write { key: Key::from_slice(KEY), hash, value })
     }

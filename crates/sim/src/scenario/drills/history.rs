@@ -10,6 +10,8 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use futures_util::future::join;
 use tenure_host::sleep;
+use tenure_partition::Site;
+use tenure_pool::Leases;
 use tenure_store::{
     Access, Changed, Changes, Keys, Operation, Outcome, Reading, SavedBatch, ScanError, Store,
 };
@@ -394,6 +396,21 @@ pub async fn follow_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> 
         return Err("a new owner did not expect the reader".into());
     }
 
+    // H13: it moves twice before the reader asks again.
+    let before = script.heard.borrow().len();
+    for _ in 0..2 {
+        script.write(SHORT).await?;
+    }
+    for _ in 0..2 {
+        script.crown(script.owner().succeed().await?);
+        // An owner that dies before its first stamp is saved breaks the chain.
+        sleep(Duration::from_secs(1)).await;
+    }
+    let is_whole = script.read_page(1 << 20, None).await?.is_some();
+    if !is_whole || script.heard.borrow()[before..].iter().any(|(_, second)| second.is_none()) {
+        return Err("a batch lost its time in two moves".into());
+    }
+
     for _ in 0..ROUNDS {
         let is_reading = Cell::new(!dice.one_in(3));
         let read = async {
@@ -430,6 +447,26 @@ pub async fn follow_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> 
     // One that has stopped expecting a reader writes no stamp, and its batch must not take the last one's second.
     script.crown(script.owner().succeed().await?);
     sleep(GRACE).await;
+    script.write(SHORT).await?;
+    script.compare().await?;
+
+    // Nor must that of one which has never heard of the reader, since a tool has put the last stamp in a checkpoint.
+    script.write(SHORT).await?;
+    script.compare().await?;
+    script.owner().kill();
+    let (tool, own) = (Server::<Write>::start(cluster), cluster.clone());
+    let checkpoint = async move |_| {
+        let pool = own.open_pool().await?;
+        let leases = Leases::new(pool.clone());
+        leases.set_cell(0);
+        let site = Site::new(pool, leases);
+        let outcome = async { site.take_over(0, u32::MAX).await?.cycle().await }.await;
+        outcome.map_err(|error| error.to_string())
+    };
+    tool.order(checkpoint).await??;
+    tool.kill();
+    sleep(Duration::from_secs(2)).await;
+    script.crown(Server::heir(cluster).await?);
     script.write(SHORT).await?;
     script.compare().await
 }
