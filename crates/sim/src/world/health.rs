@@ -19,6 +19,8 @@ pub struct Health {
     all_harmed_until: Cell<Option<Duration>>,
     /// The latest takeover from an owner that was harmed.
     succeeded_at: Cell<Option<Duration>>,
+    /// When each machine first failed to get a partition, since anybody last got it.
+    failures: RefCell<BTreeMap<u64, BTreeMap<MachineId, Duration>>>,
     pub takeovers_from_the_healthy: Cell<u64>,
     /// From anybody, or from nobody.
     pub takeovers: Cell<u64>,
@@ -52,14 +54,22 @@ impl Health {
         match line.message.as_str() {
             "received a partition" => self.handovers.update(|count| count + 1),
             "took over a partition" | "took an unowned partition" => self.takeovers.update(|count| count + 1),
+            "a partition did not change hands" => {
+                self.failures.borrow_mut().entry(line.partition).or_default().entry(writer).or_insert(now);
+                return;
+            }
             _ => return,
         }
         let last_owner = self.owners.borrow_mut().insert(line.partition, writer);
+        let failures = self.failures.borrow_mut().remove(&line.partition).unwrap_or_default();
         let Some(machine) = line.from else { return };
         let harmed_until = self.harmed_until.borrow().get(&machine).copied().max(self.all_harmed_until.get());
         let is_recent = |end: Option<Duration>| end.is_some_and(|end| now.saturating_sub(AFTERMATH) <= end);
         // All the heirs of a failed owner can lose their race. The seats then name one that never had the partition.
-        let is_second_try = last_owner != Some(machine) && is_recent(self.succeeded_at.get());
+        // An heir that is deposed while it loads fails too, but only after its rival has begun.
+        let began = now.saturating_sub(Duration::from_millis(line.took_ms));
+        let had_lost = last_owner != Some(machine) && failures.get(&machine).is_some_and(|&at| at <= began);
+        let is_second_try = had_lost && is_recent(self.succeeded_at.get());
         if is_recent(harmed_until) {
             self.succeeded_at.set(Some(now));
         } else if !is_second_try {
@@ -73,6 +83,7 @@ struct Line {
     message: String,
     from: Option<MachineId>,
     partition: u64,
+    took_ms: u64,
 }
 
 impl Visit for Line {
@@ -83,8 +94,10 @@ impl Visit for Line {
     }
 
     fn record_u64(&mut self, field: &Field, value: u64) {
-        if field.name() == "partition" {
-            self.partition = value;
+        match field.name() {
+            "partition" => self.partition = value,
+            "took_ms" => self.took_ms = value,
+            _ => {}
         }
     }
 
