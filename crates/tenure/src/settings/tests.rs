@@ -33,11 +33,16 @@ fn a_pattern_of_keys_is_taken_as_it_is_or_refused() {
     for pattern in ["trip:*", "user:a@b.c:*", "https://*", "a # b"] {
         let flag = format!("--match={pattern}");
         assert_eq!(read(&["rewind", &flag], &[]).unwrap().words, ["tenure", "rewind", &flag]);
+        let from_variable = read(&["rewind"], &[("TENURE_MATCH", pattern)]).unwrap();
+        assert_eq!(from_variable.variables["TENURE_MATCH"], Some(pattern.into()));
     }
     for form in ["_\r", "_\r\n", " _ ", "\u{feff}_", "_\u{a0}", "\"_\"", "'_'\r", "“_”"] {
         let said = refusal(&["rewind", &format!("--match={}", form.replace('_', "trip:*"))], &[]);
         assert!(said.starts_with("--match") && said.contains("square brackets"), "{said}");
+        let said = refusal(&["rewind"], &[("TENURE_MATCH", &form.replace('_', "trip:*"))]);
+        assert!(said.starts_with("TENURE_MATCH") && said.contains("square brackets"), "{said}");
     }
+    assert_eq!(read(&["rewind"], &[("TENURE_MATCH", "")]).unwrap().variables["TENURE_MATCH"], None);
 }
 
 #[test]
