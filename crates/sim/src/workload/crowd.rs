@@ -24,6 +24,8 @@ const MAP_PATIENCE: Duration = Duration::from_millis(100);
 /// The key of rank `r` has the weight `1 / (r + FLATTENING)`. Plain Zipf on so few keys would give the first a tenth of all
 /// requests. This gives it about a hundredth, which is a sixth of a node's share in a fleet of sixteen.
 const FLATTENING: f64 = 12.0;
+/// Of no group, and left out of the history: no search for an order would end, with thousands of requests in flight.
+const HOT_KEY: &[u8] = b"hot";
 
 #[derive(Clone, Copy)]
 pub struct Manners {
@@ -49,6 +51,8 @@ pub struct Crowd {
     popularity: Vec<f64>,
     /// Of each caller.
     pub requests_per_second: Cell<f64>,
+    /// Of those, the share that is for [`HOT_KEY`].
+    pub hot_share: Cell<f64>,
     pub unfinished: Cell<usize>,
     pub fates: RefCell<Vec<Fate>>,
 }
@@ -56,13 +60,14 @@ pub struct Crowd {
 #[derive(Clone, Copy)]
 struct Request {
     due: Duration,
-    group: usize,
+    /// `None` for [`HOT_KEY`].
+    group: Option<usize>,
     is_write: bool,
 }
 
 struct Attempt {
     request: Request,
-    action: Action,
+    action: Option<Action>,
     called: Duration,
 }
 
@@ -88,9 +93,9 @@ impl Crowd {
             *sum += 1.0 / (rank as f64 + FLATTENING);
             Some(*sum)
         };
-        let (popularity, (requests_per_second, unfinished, fates)) =
+        let (popularity, (requests_per_second, hot_share, unfinished, fates)) =
             ((0..groups).scan(0.0, add).collect(), Default::default());
-        Rc::new(Crowd { workload, manners, popularity, requests_per_second, unfinished, fates })
+        Rc::new(Crowd { workload, manners, popularity, requests_per_second, hot_share, unfinished, fates })
     }
 
     /// Is one caller, for ever.
@@ -111,8 +116,9 @@ impl Crowd {
             until_next -= (world.now() - since).as_secs_f64() * self.requests_per_second.get();
             while until_next < 0.0 {
                 until_next -= world.dice.fraction().ln();
-                let weight = world.dice.fraction() * self.popularity[self.popularity.len() - 1];
-                let group = self.popularity.partition_point(|&sum| sum < weight);
+                let among_all = (world.dice.fraction() - self.hot_share.get()) / (1.0 - self.hot_share.get());
+                let weight = among_all * self.popularity[self.popularity.len() - 1];
+                let group = (weight >= 0.0).then(|| self.popularity.partition_point(|&sum| sum < weight));
                 let is_write = world.dice.below(100) < self.manners.writes_percent;
                 self.unfinished.update(|count| count + 1);
                 caller.send(Request { due: world.now(), group, is_write });
@@ -120,10 +126,14 @@ impl Crowd {
         }
     }
 
+    fn slot_of(&self, group: Option<usize>) -> u16 {
+        group.map_or_else(|| key_slot(HOT_KEY), |group| key_slot(&self.workload.groups[group].key(0)))
+    }
+
     fn finish(&self, Request { due, group, is_write }: Request, is_answered: bool) {
         let (world, waited) = (&self.workload.world, self.workload.world.now() - due);
         if waited > PROMPT {
-            let slot = key_slot(&self.workload.groups[group].key(0));
+            let slot = self.slot_of(group);
             world.note(format_args!(
                 "LATE: {waited:.1?}, slot {slot}, write {is_write}, answered {is_answered}"
             ));
@@ -156,15 +166,21 @@ impl Caller {
         if called - due > self.crowd.manners.persistence {
             return self.crowd.finish(request, false);
         }
-        let address = self.owners.borrow()[usize::from(key_slot(&workload.groups[group].key(0)))].clone();
+        let address = self.owners.borrow()[usize::from(self.crowd.slot_of(group))].clone();
         let connections = &mut *self.connections.borrow_mut();
         let connection = connections.entry(address).or_insert_with_key(|address| {
             let connection = Rc::<Connection>::default();
             spawn(self.clone().converse(address.clone(), connection.clone()));
             connection
         });
-        let action = if is_write { workload.write(group, 0) } else { workload.read(group, 0) };
-        action.requests().iter().for_each(|words| write_request(&mut connection.output.borrow_mut(), words));
+        let action =
+            group.map(|group| if is_write { workload.write(group, 0) } else { workload.read(group, 0) });
+        let output = &mut connection.output.borrow_mut();
+        match &action {
+            Some(action) => action.requests().iter().for_each(|words| write_request(output, words)),
+            None if is_write => write_request(output, &[b"SET", HOT_KEY, &due.as_nanos().to_le_bytes()]),
+            None => write_request(output, &[b"GET", HOT_KEY]),
+        }
         connection.awaited.borrow_mut().push_back(Attempt { request, action, called });
         connection.filled.notify();
     }
@@ -217,12 +233,14 @@ impl Caller {
 
     fn conclude(self: &Rc<Self>, connection: u64, attempt: Attempt, reply: Option<Value>) {
         let (workload, Attempt { request, action, called }) = (&self.crowd.workload, attempt);
-        workload.record_attempt(
-            &action,
-            connection,
-            called,
-            reply.as_ref().map(|it| (it, workload.world.now())),
-        );
+        if let Some(action) = &action {
+            workload.record_attempt(
+                action,
+                connection,
+                called,
+                reply.as_ref().map(|it| (it, workload.world.now())),
+            );
+        }
         match &reply {
             None => self.send_later(request),
             Some(reply @ Value::Error(message)) => {
@@ -234,9 +252,8 @@ impl Caller {
                 } else if is_refusal(&message) || is_unknown(reply) {
                     self.send_later(request);
                 } else {
-                    workload
-                        .world
-                        .fail(format_args!("an error with no cause: {}", action.describe(Some(reply))));
+                    let exchange = action.map_or(message.into_owned(), |action| action.describe(Some(reply)));
+                    workload.world.fail(format_args!("an error with no cause: {exchange}"));
                 }
             }
             Some(_) => self.crowd.finish(request, true),

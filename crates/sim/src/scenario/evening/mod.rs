@@ -3,6 +3,7 @@
 //! It counts what each event costs, so that a change to the planner or to admission can be judged by seeds.
 //! See journal/simulated-processor.md.
 
+mod hot_key;
 mod phase;
 mod stage;
 
@@ -60,6 +61,9 @@ pub struct Evening {
     /// In place of the evening, the four nodes get this load for 3 s
     #[arg(long, value_parser = value_parser!(u32).range(1..=1000), conflicts_with = "loses_a_zone")]
     pub burst: Option<u32>,
+    /// In place of the evening, one more key gets so many requests a second, on a slow network of unequal machines
+    #[arg(long, value_parser = value_parser!(u32).range(1..=500_000), conflicts_with_all = ["loses_a_zone", "burst"])]
+    pub hot_rate: Option<u32>,
 }
 
 pub struct EveningReport {
@@ -83,6 +87,7 @@ impl Evening {
         stays_at_peak: false,
         member_rate: None,
         burst: None,
+        hot_rate: None,
     };
 
     pub fn simulate(self, seed: u64, trace: bool) -> EveningReport {

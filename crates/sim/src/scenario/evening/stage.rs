@@ -13,7 +13,7 @@ use crate::scenario::cluster::{Cluster, ComputeNode};
 use crate::workload::{Crowd, Manners, PROMPT};
 use crate::world::{Clock, Costs, Death, Process};
 
-const CALLERS: usize = 4;
+pub const CALLERS: usize = 4;
 const WITHHELD_SPELL: Duration = Duration::from_millis(30);
 const PERSISTENCE: Duration = Duration::from_secs(5);
 /// In seconds, like the next: how long a change of the load takes.
@@ -22,10 +22,10 @@ const RAMP: u32 = 2;
 const LONGEST_PHASE: u32 = 12;
 const SECOND: Duration = Duration::from_secs(1);
 
-struct Stage {
-    cluster: Rc<Cluster>,
-    evening: Evening,
-    crowd: Rc<Crowd>,
+pub(super) struct Stage {
+    pub cluster: Rc<Cluster>,
+    pub evening: Evening,
+    pub crowd: Rc<Crowd>,
     /// The compute nodes that should serve.
     present: RefCell<Vec<Rc<ComputeNode>>>,
 }
@@ -71,6 +71,9 @@ impl Stage {
         self.ramp_to(FEWEST_NODES);
         sleep((RAMP + 1) * SECOND).await;
         self.watch("afternoon", 2..=2).await;
+        if let Some(rate) = evening.hot_rate {
+            return self.heat_one_key(rate).await;
+        }
         match evening.burst {
             Some(load) => self.burst(load).await,
             None => {
@@ -142,7 +145,7 @@ impl Stage {
         self.present.borrow_mut().extend(nodes);
     }
 
-    fn start_nodes(&self, count: usize) {
+    pub fn start_nodes(&self, count: usize) {
         let before = self.cluster.compute_nodes().len();
         (0..count).for_each(|_| self.cluster.start_compute_node(None));
         self.admit(self.cluster.compute_nodes().split_off(before));
@@ -180,7 +183,7 @@ impl Stage {
     }
 
     /// Measures a phase that begins now. It goes on until no move is necessary, and none has been made for a second.
-    async fn watch(&self, name: &'static str, seconds: RangeInclusive<u32>) {
+    pub async fn watch(&self, name: &'static str, seconds: RangeInclusive<u32>) {
         let (cluster, world, health) = (&self.cluster, &self.cluster.world, &self.cluster.world.health);
         world.note(format_args!("PHASE: {name}"));
         let members = Vec::from_iter(cluster.memory_nodes().iter().map(|node| node.machine));
