@@ -1,7 +1,9 @@
 //! What a front sends on a channel: its orders, and its word for the writes that the owner doubts.
 
 use std::convert::Infallible;
+use std::pin::pin;
 
+use futures_util::{StreamExt, stream};
 use tenure_host::{Stream, hooks, sleep};
 use tenure_orders::link::{PULSE, Writer};
 use tenure_orders::wire::{self, Notice, Permit};
@@ -13,6 +15,9 @@ use crate::operation::Operation;
 use crate::replies::spell_out;
 use crate::routing::is_given_up;
 use crate::state::Front;
+
+/// All of a hot key's writers wait for a word, so one doubt's check of the time does not wait for the last one's.
+const CHECKS_AT_ONCE: usize = 8;
 
 pub async fn send(front: &Front, channel: &Channel, stream: &Stream) -> Result<Infallible, Failure> {
     // The owner may have no room for orders. It is given up if it falls silent.
@@ -84,11 +89,16 @@ fn prepare_write(front: &Front, channel: &Channel, write: &mut Operation) -> Per
 
 /// S22: says of each doubted write whether its client is still there.
 pub async fn vouch(front: &Front, channel: &Channel) -> Result<Infallible, Failure> {
-    loop {
+    let batches = stream::repeat(()).then(async |()| {
         channel.activity.until(|| !channel.doubted.borrow().is_empty()).await;
-        let doubted = channel.doubted.take();
-        // This machine may have been paused without its clocks counting that. The wait also brings in any hang-up.
-        let is_time_known = front.backend.confirmed_time_us(HALF_CLOSE).await.is_ok();
+        channel.doubted.take()
+    });
+    // This machine may have been paused without its clocks counting that. The wait also brings in any hang-up.
+    let checks =
+        batches.map(async |doubted| (doubted, front.backend.confirmed_time_us(HALF_CLOSE).await.is_ok()));
+    let mut checks = pin!(checks.buffered(CHECKS_AT_ONCE));
+    loop {
+        let (doubted, is_time_known) = checks.next().await.expect("batches never end");
         front.note_uncounted_pause();
         // Until then it is not known which clients have given up.
         while front.is_waking() {
