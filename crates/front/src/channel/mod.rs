@@ -23,7 +23,7 @@ pub use self::questions::can_share;
 use self::questions::{Asked, Questions, topic};
 use self::reads::Reads;
 use crate::client::Connection;
-use crate::operation::{BriefRead, Operation, Operations};
+use crate::operation::{BriefRead, Operation, Operations, Origin};
 
 /// A question has room for this many reads from the start.
 const FIRST_READERS: usize = 4;
@@ -168,6 +168,9 @@ impl Channel {
                     questions.unsent(topic).and_then(|id| pending.get_mut(id))
                     && asked.is_for(order, read)
                 {
+                    if let Origin::Client(connection, ticket) = &operation.origin {
+                        connection.output.borrow_mut().note_shared(*ticket);
+                    }
                     readers.push(operation);
                     return true;
                 }

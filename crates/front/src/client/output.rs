@@ -205,6 +205,16 @@ impl Output {
         self.next_ticket() - 1
     }
 
+    /// S270: the read has joined another's question, so its reply will take no memory of its own (S106).
+    pub fn note_shared(&mut self, ticket: Ticket) {
+        if self.estimate_bytes < LONG_ESTIMATE_BYTES
+            && let Some(Place::Waiting { is_unsized, .. }) =
+                self.places.get_mut(ticket.wrapping_sub(self.first) as usize)
+        {
+            self.unsized_replies -= usize::from(std::mem::take(is_unsized));
+        }
+    }
+
     #[inline]
     pub fn prefetch(&self) {
         self.places.front().inspect(|&place| prefetch(place));
@@ -395,6 +405,20 @@ mod tests {
         assert!(!output.fill(later, reply(5)));
         assert!(output.fill(first, reply(5)) && output.has_only_part_of_a_burst());
         assert!(output.fill(second, reply(5)) && !output.has_only_part_of_a_burst());
+    }
+
+    #[test]
+    fn a_read_that_shares_a_short_reply_leaves_room_for_another() {
+        for (length, is_short) in [(1000, true), (100_000, false)] {
+            let mut output = Output::default();
+            burst::<40>(&mut output).into_iter().for_each(|ticket| _ = output.fill(ticket, reply(length)));
+            let ([_, joined], room) = (burst(&mut output), output.room_for_reads());
+            output.note_shared(joined);
+            output.note_shared(joined);
+            assert_eq!(output.room_for_reads(), room + usize::from(is_short));
+            output.fill(joined, reply(length));
+            assert_eq!(output.unsized_replies, 1);
+        }
     }
 
     #[test]
