@@ -39,8 +39,12 @@ impl Delay {
 
     fn far_exceeds(self, other: Delay) -> bool {
         let other = if hooks::sabotaged("M4.alone") { Duration::ZERO } else { other.time() };
-        self.time() > other * FACTOR + MARGIN
+        far_exceeds(self.time(), other)
     }
+}
+
+pub fn far_exceeds(delay: Duration, other: Duration) -> bool {
+    delay > other * FACTOR + MARGIN
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

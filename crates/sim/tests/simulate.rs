@@ -117,6 +117,7 @@ const SABOTAGES: &[&str] = &[
     "S25.wait",
     "S25.long",
     "S41",
+    "M41",
     "S44",
     "S107",
     "S107.order",

@@ -74,6 +74,11 @@ impl Effort {
         self.is_strained() || self.busy_percent >= 75
     }
 
+    /// So its own work does not explain why it is slower than that other.
+    pub fn does_little_more_than(self, running_percent: u8) -> bool {
+        f32::from(self.running_percent) <= 1.25 * f32::from(running_percent) + 5.0
+    }
+
     /// Larger batches would not get it through its work.
     pub fn is_overrun(self) -> bool {
         self.is_strained() && self.busy_percent >= OVERRUN_PERCENT

@@ -7,6 +7,8 @@
 
 mod assignments;
 mod balance;
+mod candidates;
+mod demand;
 mod exclusions;
 mod fleet;
 mod heirs;

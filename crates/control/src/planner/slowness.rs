@@ -86,7 +86,7 @@ fn stands_out(report: &Report, sound: &[&Report]) -> bool {
     let running = report.effort.running_percent;
     let is_better = |other: &&Report| {
         report.promptness.zip(other.promptness).is_some_and(|(own, other)| own.is_far_behind(other))
-            && f32::from(running) <= 1.25 * f32::from(other.effort.running_percent) + 5.0
+            && report.effort.does_little_more_than(other.effort.running_percent)
     };
     let sample = Vec::from_iter(sound.iter().copied().step_by(1 + sound.len() / PEERS));
     running < OCCUPIED_PERCENT

@@ -18,7 +18,7 @@ const LOOK: Duration = Duration::from_millis(100);
 const WATCH: &str = "control: a joiner began to watch a full board";
 const VERDICT: &str = "control: a node was found unreachable";
 
-fn is_on(machine: MachineId, identity: &Identity) -> bool {
+pub fn is_on(machine: MachineId, identity: &Identity) -> bool {
     identity.address.starts_with(&format!("{}:", machine.ip()))
 }
 

@@ -333,7 +333,7 @@ impl Recipe {
             "S20" | "S20.age" | "S22" | "S22.age" | "S145" | "S146" => Recipe::Drill(Drill::GivenUpWrites),
             "S23" | "S24" | "S25" => Recipe::Drill(Drill::BehindAGateway),
             "S25.wait" | "S25.long" => Recipe::Drill(Drill::UncarriedReads),
-            "S41" => Recipe::Drill(Drill::Relays),
+            "S41" | "M41" => Recipe::Drill(Drill::Relays),
             "S44" => Recipe::Drill(Drill::StarvedGateway),
             "S26" => Recipe::Gateways,
             "S21" | "S21.refused" => Recipe::Drill(Drill::LostAnswers),

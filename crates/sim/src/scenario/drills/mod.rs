@@ -482,7 +482,10 @@ impl Drill {
             Drill::EarlierHeir => clocks::move_to_an_earlier_time(cluster).await,
             Drill::RepeatedReading => clocks::repeat_a_reading(cluster).await,
             Drill::ExpiredField => clocks::keep_fields_expired(cluster).await,
-            Drill::Relays => relays::come_to_rest(cluster).await,
+            Drill::Relays => {
+                relays::come_to_rest(cluster).await?;
+                relays::leave_out_the_slow(cluster).await
+            }
             Drill::SlowNodes => cluster.avoids_slow_nodes().await,
             Drill::TwoLosses => losses::two_losses(cluster).await,
             Drill::RottenRecords => cluster.cast(&Cues::default(), rot::own_rotten_records).await,

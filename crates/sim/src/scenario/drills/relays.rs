@@ -1,20 +1,25 @@
 //! A drill of S41. A client with many addresses may reach each node from another, and must still come to rest.
+//! And of M41: a distant node is left out of the relays.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tenure_control::{Identity, View};
 use tenure_host::sleep;
-use tenure_resp::Value;
+use tenure_resp::{Value, key_slot};
 
+use crate::scenario::ailing_fleet::{is_on, owns_any};
 use crate::scenario::cluster::Cluster;
+use crate::scenario::promises::SERVICE_DEADLINE;
 use crate::scenario::setup::Setup;
 use crate::workload::{Client, Habits};
 use crate::world::{Clock, MachineId, Process};
 
 const NODES: usize = 5;
 const ADDRESSES: usize = 16;
+const DISTANCE: Duration = Duration::from_millis(15);
 /// Relays are provoked by chance, after about 30 on average.
 const MOST_SURVEYS: usize = 1000;
 
@@ -45,6 +50,34 @@ pub async fn come_to_rest(cluster: &Rc<Cluster>) -> Result<(), String> {
         last = redirects;
     }
     Err("the hot key's clients were never spread".into())
+}
+
+pub async fn leave_out_the_slow(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let (world, distant) = (&cluster.world, cluster.new_machine());
+    world.set_calm(true);
+    world.network.is_steady.set(true);
+    world.network.move_away(distant, DISTANCE);
+    cluster.start_compute_node(Some(distant));
+    sleep(SERVICE_DEADLINE).await;
+    world.set_calm(false);
+    let (slot, pool) = (key_slot(b"hot"), cluster.open_pool().await?);
+    let is_left_out = |view: &View| {
+        let owner = view.route(pool.layout().partition_of(slot)).map(|route| &route.owner.identity);
+        let is_distant = |node: &Identity| is_on(distant, node);
+        let is_relay = |node: &Identity| view.relays(slot).contains(&node.node);
+        let mut others = view.workers().map(|worker| &worker.identity).filter(|&node| Some(node) != owner);
+        owner.is_some_and(is_distant)
+            || owns_any(view, distant) && others.all(|node| is_relay(node) != is_distant(node))
+    };
+    for _ in 0..MOST_SURVEYS {
+        ask_every_node(cluster).await;
+        if cluster.plan_comes_to(Duration::from_millis(1), is_left_out).await? {
+            world.set_calm(true);
+            world.network.move_away(distant, Duration::ZERO);
+            return Ok(());
+        }
+    }
+    Err("a slow node was always among the relays".into())
 }
 
 /// Asks every node for the hot key, from each address.
