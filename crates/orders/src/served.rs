@@ -114,7 +114,7 @@ fn command_of_rarer(work: &Work) -> Option<&'static Command> {
         Work::Versions(_) => b"watch",
         Work::Transaction(_) => b"exec",
         Work::Listing(Listing::Scan { .. }) => b"scan",
-        Work::Listing(Listing::Count) => b"dbsize",
+        Work::Listing(Listing::Count | Listing::CountIn(_)) => b"dbsize",
         Work::Listing(Listing::Snapshot { .. }) => b"tenure.snapshot",
         Work::Listing(Listing::Changes(_)) => b"tenure.changes",
         _ => return None,

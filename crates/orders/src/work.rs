@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tenure_commands::{Access, Call, Message};
+use tenure_commands::{Access, Call, Database, Message};
 use tenure_scripts::Eval;
 
 use crate::Escorted;
@@ -66,6 +66,8 @@ pub enum Listing {
     Feed { id: u64, from: u64 },
     /// Replies with the number of keys in the partition.
     Count,
+    /// Replies with the number of the database's keys there, in an array. An owner of version 5 takes it for `Count`.
+    CountIn(Database),
     /// Replies with the seconds for which clients of the partition's node keep a slot map.
     MapLife,
 }

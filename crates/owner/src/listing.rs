@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_commands::type_of;
+use tenure_commands::{Database, type_of};
 use tenure_host::{now, timeout};
 use tenure_orders::gauge::Charge;
 use tenure_orders::{Answer, Listing, Order, PartitionId, Work};
@@ -39,7 +39,7 @@ impl<N: Neighbour> Owner<N> {
 
     async fn answer_listing(&self, partition: PartitionId, listing: &Listing) -> Result<Answer, ScanError> {
         let most_bytes = match listing {
-            Listing::Count | Listing::MapLife => 0,
+            Listing::Count | Listing::CountIn(_) | Listing::MapLife => 0,
             Listing::Scan { count, .. } => {
                 LONGEST_SCAN_BYTES.min(*count as usize * self.store.limits().key_bytes)
             }
@@ -72,6 +72,15 @@ impl<N: Neighbour> Owner<N> {
             Listing::Count => {
                 let count = self.store.key_count(partition).await?;
                 self.scratch.encode(Protocol::Resp2, |reply| reply.integer(count as i64))
+            }
+            Listing::CountIn(database) => {
+                let room = async || self.pages.reserve(LONGEST_SCAN_BYTES).await;
+                let count =
+                    self.store.count_keys(partition, |key| Database::of(key).0 == database, room).await?;
+                self.scratch.encode(Protocol::Resp2, |reply| {
+                    reply.array(1);
+                    reply.integer(count as i64);
+                })
             }
             Listing::MapLife => {
                 let life = self.neighbour.map_life();

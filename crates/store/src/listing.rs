@@ -57,6 +57,16 @@ impl<O: Operation> Store<O> {
         Ok(self.as_owner(id, async |partition| partition.key_count().await).await?)
     }
 
+    /// See [`Partition::count_keys`].
+    pub async fn count_keys<R>(
+        &self,
+        id: PartitionId,
+        is_wanted: impl Fn(&[u8]) -> bool,
+        room: impl AsyncFn() -> R,
+    ) -> Result<u64, ScanError> {
+        Ok(self.as_owner(id, async |partition| partition.count_keys(is_wanted, room).await).await?)
+    }
+
     /// See [`Partition::read_pinned`]. A pin does not outlast its partition's stay here.
     pub async fn read_pinned(
         &self,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_commands::Database;
 use tenure_orders::{Listing, PartitionId, Work};
-use tenure_resp::Request;
+use tenure_resp::{Request, Value};
 
 use super::common::OK;
 use super::keyspace::PARTITIONS_AT_ONCE;
@@ -29,8 +29,17 @@ pub fn partition_of(front: &Front, database: Database) -> Option<PartitionId> {
     database.slot().map(|slot| front.layout.partition_of(slot))
 }
 
-/// Lists the partition, so it takes as long as a scan of it.
+/// It takes as long as a scan of the partition.
 pub async fn count_in(front: &Rc<Front>, partition: PartitionId, database: Database) -> Result<i64, Bytes> {
+    let reply = ask(front, first_slot(front, partition), Work::Listing(Listing::CountIn(database))).await?;
+    match reply.as_array() {
+        Some(&[Value::Integer(count)]) => Ok(count),
+        _ => add_up_pages(front, partition, database).await,
+    }
+}
+
+/// During an upgrade, for an owner of version 5. Keys that change between two pages can be miscounted.
+async fn add_up_pages(front: &Rc<Front>, partition: PartitionId, database: Database) -> Result<i64, Bytes> {
     let (mut count, mut next_hash) = (0, Some(0));
     while let Some(hash) = next_hash {
         let page = read_page(front, Position { partition, hash }, Listing::MOST_KEYS, None).await?;
@@ -40,7 +49,7 @@ pub async fn count_in(front: &Rc<Front>, partition: PartitionId, database: Datab
     Ok(count)
 }
 
-/// The keys of database 0 in these partitions. S150: one that can hold another database or the catalog is listed.
+/// The keys of database 0 in these partitions. S150: one that can hold another database or the catalog is counted key by key.
 pub async fn count_main(front: &Rc<Front>, partitions: &[PartitionId]) -> Result<i64, Bytes> {
     let others = (1..).map_while(Database::numbered).chain([Database::SYSTEM]);
     let shared = Vec::from_iter(others.filter_map(|database| partition_of(front, database)));

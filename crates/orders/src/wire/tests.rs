@@ -48,6 +48,7 @@ fn to_owner() -> Vec<BytesMut> {
         }))),
         Work::Listing(Listing::Feed { id: 1, from: 2 }),
         Work::Listing(Listing::Count),
+        Work::Listing(Listing::CountIn(tenure_commands::Database::numbered(3).unwrap())),
         Work::Listing(Listing::MapLife),
     ];
     let order = |work| {

@@ -10,13 +10,14 @@
 //! EVAL:           piece with a RESP request | found? u8 | piece with the script or the error
 //! ESCORTED:       reads u32 | (piece with a RESP request)* | the write's work | its kind u8
 //! SCAN:           from hash u32 | count u32 | filtered? u8 | kind u8
+//! COUNT:          nothing, or a database u8
 //! ```
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, BytesMut};
-use tenure_commands::{Access, Call, ServerCommand};
+use tenure_commands::{Access, Call, Database, ServerCommand};
 use tenure_resp::{Parser, Request};
 use tenure_scripts::{Eval, Source};
 
@@ -100,6 +101,10 @@ pub fn encode_work(work: &Work, output: &mut BytesMut) -> u8 {
             LISTENING
         }
         Work::Listing(Listing::Count) => COUNT,
+        Work::Listing(Listing::CountIn(database)) => {
+            output.put_u8(database.number());
+            COUNT
+        }
         Work::Listing(Listing::MapLife) => MAP_LIFE,
     }
 }
@@ -216,7 +221,11 @@ pub fn decode_work(kind: u8, mut body: BytesMut) -> Result<Work, Malformed> {
         }
         ESCORTED => Work::Escorted(decode_escorted(body)?),
         LISTENING => return Listening::take(body).map(|listening| Work::Listening(Box::new(listening))),
-        COUNT => return Ok(Work::Listing(Listing::Count)),
+        COUNT if body.is_empty() => return Ok(Work::Listing(Listing::Count)),
+        COUNT => {
+            let database = Database::numbered(body.try_get_u8()?.into()).ok_or(Malformed)?;
+            return Ok(Work::Listing(Listing::CountIn(database)));
+        }
         MAP_LIFE => return Ok(Work::Listing(Listing::MapLife)),
         _ => return Err(Malformed),
     };

@@ -74,10 +74,7 @@ impl Partition {
                 let logged = logged.filter(|(hash, _)| window.hashes.contains(hash));
                 logged.map(|(hash, pointer)| (hash, log.chain.locate(pointer))).collect()
             };
-            let key_bytes = self.site.limits().key_bytes;
-            let fits = within(LISTED_BYTES, |location| key_bytes.min(location.length as usize));
-            let candidates = self.candidates(&checkpoint, window, logged, fits).await?;
-            let heads = self.segments().read_heads(self.id, &candidates.locations).await?;
+            let (candidates, heads) = self.heads_within(&checkpoint, window, logged).await?;
             let live = self.live_records(&candidates, &heads)?.into_iter();
             let visible = live.filter(|(head, _)| !head.is_hidden || hooks::sabotaged("S17.listed"));
             let listed = visible.map(|(head, _)| Listed {
@@ -88,6 +85,20 @@ impl Partition {
             Ok((listed.collect(), candidates.next_hash))
         })
         .await
+    }
+
+    /// As many [candidates](Self::candidates) as one listing may have, and their heads.
+    pub(super) async fn heads_within(
+        &self,
+        checkpoint: &Checkpoint,
+        window: Window,
+        logged: Vec<(u32, Location)>,
+    ) -> Result<(Candidates, Vec<Bytes>), Error> {
+        let key_bytes = self.site.limits().key_bytes;
+        let fits = within(LISTED_BYTES, |location| key_bytes.min(location.length as usize));
+        let candidates = self.candidates(checkpoint, window, logged, fits).await?;
+        let heads = self.segments().read_heads(self.id, &candidates.locations).await?;
+        Ok((candidates, heads))
     }
 
     /// `logged` has the log's records in the window, and of those with one hash the newest first. They are taken, with the

@@ -1,4 +1,4 @@
-//! Reading a whole partition as it was at one instant, for a backup.
+//! Reading a whole partition as it was at one instant, for a backup or a count.
 //!
 //! Records are never changed in place, so that instant's pointers are enough, for as long as their segments are not
 //! freed. A [`Pin`] holds the pointers and withholds the frees. Writes and cycles go on, and no value is copied.
@@ -17,16 +17,17 @@ use tenure_pool::Lane;
 use super::listing::{Window, within};
 use super::verdict::{Order, Verdict, judge};
 use super::{Checkpoint, Inherited};
-use crate::format::place::{Pointer, Segment};
+use crate::format::place::{Location, Pointer, Segment};
 use crate::log::{Chain, LogCursor};
 use crate::{Error, Partition, Value};
 
-/// Of one partition. Each takes less memory than the tail did.
+/// Of one partition's backups. Each takes less memory than the tail did.
 const MOST_PINS: usize = 4;
 /// A pin that nobody has read for this long is dropped.
 const LONGEST_IDLE: Duration = Duration::from_secs(30);
 /// A page ends here, unless its first value is longer.
 const PAGE_BYTES: usize = 256 << 10;
+const COUNTED_AT_ONCE: usize = 10_000;
 /// As many pointers as are sorted in one turn.
 const RUN: usize = 32 << 10;
 
@@ -40,6 +41,33 @@ struct Pin {
     cursor: LogCursor,
 }
 
+impl Pin {
+    /// The log's records in the window.
+    fn logged(&self, window: &Window) -> Vec<(u32, Location)> {
+        let tail = self.tail.chunks(RUN).flat_map(|run| {
+            let rest = &run[run.partition_point(|(hash, _)| hash < window.hashes.start())..];
+            rest.iter().copied().take_while(|(hash, _)| window.hashes.contains(hash))
+        });
+        let logged = tail.chain(self.inherited.within(&window.hashes));
+        logged.map(|(hash, pointer)| (hash, self.chain.locate(pointer))).collect()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum PinId {
+    Backup(u64),
+    Count(u64),
+}
+
+/// Drops a count's pin, however the count ends.
+struct Counting<'a>(&'a Partition, PinId);
+
+impl Drop for Counting<'_> {
+    fn drop(&mut self) {
+        self.0.cleaner.borrow_mut().pins.holders.remove(&self.1);
+    }
+}
+
 struct Holder {
     /// `None` while it is being made.
     pin: Option<Rc<Pin>>,
@@ -51,7 +79,8 @@ struct Holder {
 
 #[derive(Default)]
 pub(crate) struct Pins {
-    holders: BTreeMap<u64, Holder>,
+    holders: BTreeMap<PinId, Holder>,
+    counts_begun: u64,
     /// Dead but for a pin, or a reader's hold. If this owner goes, its successor's sweep finds them.
     withheld: Vec<Segment>,
 }
@@ -82,6 +111,7 @@ impl Partition {
         from_hash: u32,
         count: usize,
     ) -> Result<Option<PinnedPage>, Error> {
+        let id = PinId::Backup(id);
         if from_hash == 0 {
             self.pin(id).await?;
         }
@@ -103,7 +133,39 @@ impl Partition {
         if is_lost { Ok(None) } else { page.map(|page| Some(PinnedPage { cursor, ..page })) }
     }
 
-    fn use_pin(&self, id: u64) -> Option<Rc<Pin>> {
+    /// S150: how many visible keys were wanted at one instant, with those that had expired. It reads each record's head,
+    /// a listing at a time, and keeps what `room` gives meanwhile.
+    pub async fn count_keys<R>(
+        &self,
+        is_wanted: impl Fn(&[u8]) -> bool,
+        room: impl AsyncFn() -> R,
+    ) -> Result<u64, Error> {
+        let counting = {
+            let pins = &mut self.cleaner.borrow_mut().pins;
+            pins.counts_begun += 1;
+            Counting(self, PinId::Count(pins.counts_begun))
+        };
+        // If the pin is lost, a record is still valid until its space is reused (S5). Only then does the count begin again.
+        let count = async || {
+            let pin = self.pin(counting.1).await?;
+            let (mut count, mut next_hash) = (0, Some(0));
+            while let Some(from_hash) = next_hash {
+                let _room = room().await;
+                self.use_pin(counting.1);
+                let window = Window::new(&pin.checkpoint, from_hash, COUNTED_AT_ONCE);
+                let logged = pin.logged(&window);
+                let (candidates, heads) = self.heads_within(&pin.checkpoint, window, logged).await?;
+                let live = self.live_records(&candidates, &heads)?;
+                count +=
+                    live.iter().filter(|(head, _)| !head.is_hidden && is_wanted(head.key)).count() as u64;
+                next_hash = candidates.next_hash;
+            }
+            Ok(count)
+        };
+        self.despite_cleaning(count).await
+    }
+
+    fn use_pin(&self, id: PinId) -> Option<Rc<Pin>> {
         let mut cleaner = self.cleaner.borrow_mut();
         let holder = cleaner.pins.holders.get_mut(&id)?;
         holder.used_at = now();
@@ -111,13 +173,14 @@ impl Partition {
     }
 
     /// A batch enters the index all at once, so no transaction is pinned in part.
-    async fn pin(self: &Rc<Self>, id: u64) -> Result<(), Error> {
+    async fn pin(&self, id: PinId) -> Result<Rc<Pin>, Error> {
         self.await_bridged().await?;
         let (mut pin, pinned_at) = {
             let (index, log) = (self.index.borrow(), self.log.borrow());
             let pins = &mut self.cleaner.borrow_mut().pins;
             pins.holders.remove(&id);
-            if pins.holders.len() >= MOST_PINS {
+            let is_backup = |id: &&PinId| matches!(id, PinId::Backup(_));
+            if is_backup(&&id) && pins.holders.keys().filter(is_backup).count() >= MOST_PINS {
                 return Err(Error::TimedOut("other backups of the partition to end"));
             }
             let mut tail = Vec::with_capacity(index.tail.len());
@@ -136,21 +199,16 @@ impl Partition {
             next_turn().await;
             run.sort_unstable_by_key(|&(hash, _)| hash);
         }
-        let pins = &mut self.cleaner.borrow_mut().pins;
+        let (pin, pins) = (Rc::new(pin), &mut self.cleaner.borrow_mut().pins);
         if let Some(holder) = pins.holders.get_mut(&id).filter(|holder| holder.used_at == pinned_at) {
-            holder.pin = Some(Rc::new(pin));
+            holder.pin = Some(pin.clone());
         }
-        Ok(())
+        Ok(pin)
     }
 
     async fn read_page(&self, pin: &Pin, from_hash: u32, count: usize) -> Result<PinnedPage, Error> {
         let window = Window::new(&pin.checkpoint, from_hash, count);
-        let tail = pin.tail.chunks(RUN).flat_map(|run| {
-            let rest = &run[run.partition_point(|&(hash, _)| hash < from_hash)..];
-            rest.iter().copied().take_while(|(hash, _)| window.hashes.contains(hash))
-        });
-        let logged = tail.chain(pin.inherited.within(&window.hashes));
-        let logged = logged.map(|(hash, pointer)| (hash, pin.chain.locate(pointer))).collect();
+        let logged = pin.logged(&window);
         let fits = within(PAGE_BYTES, |location| location.length as usize);
         let candidates = self.candidates(&pin.checkpoint, window, logged, fits).await?;
         let (records, _) = self.segments().read_many(self.id, &candidates.locations, Lane::Bulk).await?;
