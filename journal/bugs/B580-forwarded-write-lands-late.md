@@ -4,5 +4,5 @@
 - **Script:** `forwarded_write_lands_late`. On 7efdb31b it showed in three runs of four: 6 of 1,697 writes that were given up. Without the flood no client gives up.
 - **Cause.** The write waits unparsed behind its pipeline's reads, and is forwarded just before its client closes. `prepare_write` counted its age from when it was taken, so its owner found it too young to have timed out, and did not doubt it (S22). S20 goes by the age of the pipeline.
 - **Fix.** The permit has that age too. With it, none of 3,580 such writes landed late in four runs, on a less optimised build.
-- **Test.** The last scene of the drill `given-up-writes`. With the old age (`--sabotage S22.age`) it fails by the sixth seed, and with the fix 100 seeds pass.
+- **Test.** The last scene of the drill `given-up-writes`. With the old age (`--sabotage S22.age`) it fails by the sixth seed, and with the fix 100 seeds pass. [B582](B582-slow-network-hides-age.md)'s fix later took safety off that age.
 - **Cost.** A connection that is never idle has one endless pipeline, so none of its writes is young. Each costs a round trip more if another front has just written its key. Dating a write by its oldest unanswered request would avoid that, but would guess that the client has no time-out for its whole pipeline.

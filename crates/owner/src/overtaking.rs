@@ -1,8 +1,8 @@
 //! S22: a caller's write does not run behind one that its client may have made after giving up on it.
 //!
 //! Its front says when it last saw the client there, by this node's clock: the last reading that it had heard. Whatever
-//! the client wrote after hanging up came here later. So if the write's key has been written since by another way, and the
-//! write is old enough for a time-out, it is **doubted**. It keeps its place, later orders of its keys wait behind it, and its
+//! the client wrote after hanging up came here later. So if the write's key has been written since by another way, it is
+//! **doubted**, however young it seems: a slow network can hide a pipeline's age. It keeps its place, later orders of its keys wait behind it, and its
 //! front is asked for its **word**. If the client is still there then, it has written nothing that is ahead.
 //!
 //! A front whose machine was paused may not know how old its writes are. So after a silence its times count for nothing,
@@ -26,7 +26,7 @@ use crate::job::Source;
 use crate::marks::{Mark, for_each_mark, meets};
 use crate::owner::{Neighbour, Owner};
 
-/// For a hang-up that is on its way, or in a turn that has begun.
+/// For a hang-up that is on its way, or in a turn that has begun. No promise rests on it, so a young write goes without.
 const MARGIN: Duration = Duration::from_millis(50);
 /// The longest that a key waits for the word of a front that is silent.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -151,12 +151,13 @@ impl<N: Neighbour> Owner<N> {
     #[inline]
     fn is_overtaken(&self, remote: &Remote) -> bool {
         let Some(permit) = remote.permit else { return false };
-        let seen_at = match remote.caller.credit.silent.get() {
-            Some((began, _)) => began.min(permit.seen_at),
-            None if now() < permit.young_until => return false,
+        let with_margin = |seen_at: Instant| Instant(seen_at.0.saturating_sub(MARGIN.as_nanos() as u64));
+        let since = match remote.caller.credit.silent.get() {
+            Some((began, _)) => with_margin(began.min(permit.seen_at)),
+            None if now() >= permit.young_until => with_margin(permit.seen_at),
+            None if hooks::sabotaged("S22.young") => return false,
             None => permit.seen_at,
         };
-        let since = Instant(seen_at.0.saturating_sub(MARGIN.as_nanos() as u64));
         self.recent_writes.has_other_since(&remote.order, remote.caller.name(), since)
             && !hooks::sabotaged("S22")
     }

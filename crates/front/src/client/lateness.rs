@@ -1,6 +1,6 @@
 //! S20: whether a write's client has given up. Every write asks [`Lateness::has_given_up`] just before it starts.
 //!
-//! The answer goes by the age of the write's pipeline, and never by what it waited for. So a new kind of wait needs no
+//! The answer goes by the age of the write's connection, and never by what it waited for. So a new kind of wait needs no
 //! care. A request that follows a silence may be of any age, and `serving::late` looks for a hang-up behind it.
 
 use std::cell::Cell;
@@ -35,7 +35,9 @@ pub struct Lateness {
     has_followers: Cell<bool>,
     /// When the first request of the latest pipeline was taken, that is known to have been fresh.
     busy_since: Cell<Instant>,
-    /// No request is known to be so before this.
+    /// That of its first pipeline. A later one may be only the rest of an earlier one, which a slow network has split.
+    first_began: Cell<Option<Instant>>,
+    /// No request is known to be fresh before this.
     doubted_until: Cell<Instant>,
     /// When the last silence began.
     pub silent_since: Cell<Instant>,
@@ -45,7 +47,7 @@ pub struct Lateness {
 impl Lateness {
     /// S145: `queued_since` is no later than the connection's arrival, however long it took to be accepted.
     pub fn new(queued_since: Instant) -> Lateness {
-        let (given_up_at, has_followers, doubted_until, silent_since) = Default::default();
+        let (given_up_at, has_followers, first_began, doubted_until, silent_since) = Default::default();
         let (looked_at, busy_since) = (Cell::new(queued_since), Cell::new(queued_since));
         let search = Cell::new(Search::None);
         let lateness = Lateness {
@@ -53,6 +55,7 @@ impl Lateness {
             looked_at,
             has_followers,
             busy_since,
+            first_began,
             doubted_until,
             silent_since,
             search,
@@ -72,6 +75,7 @@ impl Lateness {
             self.busy_since.set(now);
             self.search.set(Search::None);
         }
+        self.first_began.update(|began| began.or(Some(self.busy_since.get())));
         self.search.get()
     }
 
@@ -114,7 +118,8 @@ impl Lateness {
         if self.given_up_at.get().is_none()
             && let Some(at) = hung_up_at()
         {
-            let began = self.busy_since.get();
+            let first = self.first_began.get().filter(|_| !hooks::sabotaged("S20.later"));
+            let began = first.unwrap_or(self.busy_since.get());
             let is_early = at < began + BEFORE_ANY_TIME_OUT;
             let excuse = if hooks::sabotaged("S20.age") { Duration::from_secs(60) } else { HALF_CLOSE };
             self.given_up_at.set(Some(if is_early { began.min(at) + excuse } else { at }));
@@ -122,6 +127,7 @@ impl Lateness {
         self.given_up_at.get().is_some_and(|at| now() >= at)
     }
 
+    /// As far as can be seen.
     pub fn pipeline_began(&self) -> Instant {
         self.busy_since.get()
     }

@@ -1,10 +1,8 @@
 //! What a front sends on a channel: its orders, and its word for the writes that the owner doubts.
 
 use std::convert::Infallible;
-use std::pin::pin;
 
-use futures_util::{StreamExt, stream};
-use tenure_host::{Stream, hooks, sleep};
+use tenure_host::{Stream, sleep};
 use tenure_orders::link::{PULSE, Writer};
 use tenure_orders::wire::{self, Notice, Permit};
 use tenure_orders::{Failure, Sending};
@@ -15,9 +13,6 @@ use crate::operation::Operation;
 use crate::replies::spell_out;
 use crate::routing::is_given_up;
 use crate::state::Front;
-
-/// All of a hot key's writers wait for a word, so one doubt's check of the time does not wait for the last one's.
-const CHECKS_AT_ONCE: usize = 8;
 
 pub async fn send(front: &Front, channel: &Channel, stream: &Stream) -> Result<Infallible, Failure> {
     // The owner may have no room for orders. It is given up if it falls silent.
@@ -77,8 +72,8 @@ fn prepare_write(front: &Front, channel: &Channel, write: &mut Operation) -> Per
         return Permit::default();
     }
     // S22: the client's time-out may run from the start of its pipeline, however late this write was taken.
-    let (taken, client) = (write.timing.began(), write.client().filter(|_| !hooks::sabotaged("S22.age")));
-    let began = client.map_or(taken, |client| client.lateness.pipeline_began().min(taken));
+    let taken = write.timing.began();
+    let began = write.client().map_or(taken, |client| client.lateness.pipeline_began().min(taken));
     let (age, seen_at) = (began.elapsed(), channel.clock.get());
     Permit {
         arrivals: channel.arrivals.get(),
@@ -89,16 +84,11 @@ fn prepare_write(front: &Front, channel: &Channel, write: &mut Operation) -> Per
 
 /// S22: says of each doubted write whether its client is still there.
 pub async fn vouch(front: &Front, channel: &Channel) -> Result<Infallible, Failure> {
-    let batches = stream::repeat(()).then(async |()| {
-        channel.activity.until(|| !channel.doubted.borrow().is_empty()).await;
-        channel.doubted.take()
-    });
-    // This machine may have been paused without its clocks counting that. The wait also brings in any hang-up.
-    let checks =
-        batches.map(async |doubted| (doubted, front.backend.confirmed_time_us(HALF_CLOSE).await.is_ok()));
-    let mut checks = pin!(checks.buffered(CHECKS_AT_ONCE));
     loop {
-        let (doubted, is_time_known) = checks.next().await.expect("batches never end");
+        channel.activity.until(|| !channel.doubted.borrow().is_empty()).await;
+        let doubted = channel.doubted.take();
+        // This machine may have been paused without its clocks counting that. The wait also brings in any hang-up.
+        let is_time_known = front.backend.confirmed_time_us(HALF_CLOSE).await.is_ok();
         front.note_uncounted_pause();
         // Until then it is not known which clients have given up.
         while front.is_waking() {

@@ -31,7 +31,7 @@ pub struct Permit {
     pub arrivals: u64,
     /// Its client had not given up by then...
     pub seen_at: Instant,
-    /// ...and cannot time out before this.
+    /// ...and seems unable to time out before this.
     pub young_until: Instant,
 }
 

@@ -330,7 +330,9 @@ impl Recipe {
             "S10.return" => Recipe::Drill(Drill::ManySmallDeletes),
             "S17" | "S17.count" | "S17.listed" => Recipe::Drill(Drill::SharedNames),
             "S18" | "S18.floor" | "S18.loose" | "S18.undone" => Recipe::Drill(Drill::Repeats),
-            "S20" | "S20.age" | "S22" | "S22.age" | "S145" | "S146" => Recipe::Drill(Drill::GivenUpWrites),
+            "S20" | "S20.age" | "S22" | "S20.later" | "S22.young" | "S145" | "S146" => {
+                Recipe::Drill(Drill::GivenUpWrites)
+            }
             "S23" | "S24" | "S25" => Recipe::Drill(Drill::BehindAGateway),
             "S25.wait" | "S25.long" => Recipe::Drill(Drill::UncarriedReads),
             "S41" | "M41" => Recipe::Drill(Drill::Relays),

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use futures_util::future::join;
 use tenure_host::{Stream, sleep};
 use tenure_resp::Value;
@@ -84,16 +85,40 @@ pub async fn give_up_and_write_again(cluster: &Rc<Cluster>) -> Result<(), String
     close_behind_a_slow_command(&script).await?;
     time_out_in_a_listeners_queue(&script).await?;
     hang_up_behind_a_backlog(&script).await?;
-    time_out_as_a_write_is_forwarded(&script).await
+    time_out_as_a_write_is_forwarded(&script).await?;
+    time_out_on_a_slow_link(&script).await
+}
+
+/// Each request is answered before the next arrives, so the last passes for a new pipeline, and the close for a half-close.
+async fn time_out_on_a_slow_link(script: &Script) -> Result<(), String> {
+    const STEP: Duration = Duration::from_millis(5);
+    let (world, front) = (&script.cluster.world, &script.front);
+    script.insist(front, "SET key first").await?;
+    let trickle = async {
+        let stream = Stream::connect(&format!("{}{}", front.machine.ip(), Client::ANY_KEY_PORT))?;
+        for _ in 0..TIME_OUT.div_duration_f32(STEP) as usize {
+            stream.write_all(b"GET key\r\n").await?;
+            sleep(STEP).await;
+        }
+        world.network.stall_connections(
+            world,
+            front.machine,
+            script.owner.machine,
+            world.dice.millis(15..=35),
+        );
+        stream.write_all(b"SET key old\r\n").await?;
+        sleep(STEP).await;
+        // Unread replies would make the close a reset.
+        stream.try_read(&mut BytesMut::with_capacity(4096))
+    };
+    trickle.await.map_err(|error| format!("sending failed: {error}"))?;
+    script.write_for_good("slow", TIME_OUT).await
 }
 
 /// The pipeline trickles in, so its write is taken just before the time-out, and is held up only briefly.
 async fn time_out_as_a_write_is_forwarded(script: &Script) -> Result<(), String> {
     const STEP: Duration = Duration::from_millis(5);
     let (world, front) = (&script.cluster.world, &script.front);
-    // The trickle stands for a busy front, which always sees more behind a request. Split or late packets would make it
-    // a slow network, which can hide a pipeline's age and hold its close back (journal/bugs/B582-slow-network-hides-age.md).
-    world.network.is_steady.set(true);
     script.insist(front, "SET key first").await?;
     let reads = vec![" key\r\nGET"; TIME_OUT.div_duration_f32(STEP) as usize];
     let pipeline = [&["GET"], &reads[..], &[" key\r\nSET key old\r\n"]].concat();
