@@ -8,6 +8,8 @@
 //! A front whose machine was paused may not know how old its writes are. So after a silence its times count for nothing,
 //! until it has given a word, before which it looks at other machines' clocks.
 //!
+//! S280: that look takes a round trip too, so a front that has not been silent is asked for a **quick** word, without it.
+//!
 //! S108: a word takes a round trip, which may be long. So it is awaited for as long as its front's pulses come.
 
 use std::cell::{Cell, RefCell};
@@ -35,8 +37,11 @@ const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// If it lasted, the first doubted write after a stall would be refused, however much later.
 const SLOWNESS: Duration = Duration::from_secs(1);
 
+#[derive(Default)]
 pub struct Doubt {
-    asked_at: Instant,
+    id: u32,
+    asked_at: Cell<Instant>,
+    is_quick: Cell<bool>,
     is_wanted: Cell<Option<bool>>,
 }
 
@@ -52,8 +57,7 @@ pub struct Credit {
 }
 
 impl Credit {
-    pub fn note_bytes(&self) {
-        let now = now();
+    pub fn note_bytes(&self, now: Instant) {
         if let Some(last) = self.heard_at.replace(Some(now)).filter(|&last| now >= last + SILENCE) {
             self.silent.update(|silent| Some((silent.map_or(last, |(began, _)| began), now)));
         }
@@ -71,20 +75,36 @@ impl Credit {
         self.unanswered.borrow().len()
     }
 
-    pub fn note_word(&self, is_wanted: bool) {
-        let Some(doubt) = self.unanswered.borrow_mut().pop_front() else { return };
+    fn ask(&self, doubt: Rc<Doubt>, now: Instant) -> ToFront {
+        let (id, is_quick) = (doubt.id, self.silent.get().is_none());
+        doubt.asked_at.set(now);
+        doubt.is_quick.set(is_quick);
+        self.unanswered.borrow_mut().push_back(doubt);
+        ToFront::Doubt { id, is_quick }
+    }
+
+    /// Returns the question again, if a quick word has come after a silence.
+    #[must_use]
+    pub fn note_word(&self, is_wanted: bool, now: Instant) -> Option<ToFront> {
+        let doubt = self.unanswered.borrow_mut().pop_front()?;
+        let asked_at = doubt.asked_at.get();
+        let was_silent = self.silent.get().is_some_and(|(_, ended)| asked_at < ended);
+        let is_late = now - asked_at >= if was_silent { PATIENCE } else { LONGEST_WAIT };
+        self.slow_until.set(if is_late { now + SLOWNESS } else { Instant::default() });
+        if is_wanted && was_silent && doubt.is_quick.get() {
+            hooks::probe("owner: a quick word came after a silence");
+            return Some(self.ask(doubt, now));
+        }
         doubt.is_wanted.set(Some(is_wanted));
-        let was_silent = self.silent.get().is_some_and(|(_, ended)| doubt.asked_at < ended);
-        let is_late = doubt.asked_at.elapsed() >= if was_silent { PATIENCE } else { LONGEST_WAIT };
-        self.slow_until.set(if is_late { now() + SLOWNESS } else { Instant::default() });
         self.silent.update(|silent| silent.filter(|_| was_silent));
+        None
     }
 
     /// Unless the caller is heard before then.
     fn deadline_for(&self, doubt: &Doubt) -> Instant {
-        let quiet_since = self.heard_at.get().unwrap_or_default().max(doubt.asked_at);
+        let quiet_since = self.heard_at.get().unwrap_or_default().max(doubt.asked_at.get());
         (quiet_since + PATIENCE)
-            .min(doubt.asked_at + if hooks::sabotaged("S108") { PATIENCE } else { LONGEST_WAIT })
+            .min(doubt.asked_at.get() + if hooks::sabotaged("S108") { PATIENCE } else { LONGEST_WAIT })
     }
 }
 
@@ -165,9 +185,8 @@ impl<N: Neighbour> Owner<N> {
     #[cold]
     fn doubt(&self, remote: &Remote) -> Rc<Doubt> {
         hooks::probe("owner: a write found its key written meanwhile");
-        let doubt = Rc::new(Doubt { asked_at: now(), is_wanted: Cell::new(None) });
-        remote.caller.credit.unanswered.borrow_mut().push_back(doubt.clone());
-        remote.caller.push(ToFront::Doubt { id: remote.id });
+        let doubt = Rc::new(Doubt { id: remote.id, ..Doubt::default() });
+        remote.caller.push(remote.caller.credit.ask(doubt.clone(), now()));
         self.waiting.changed.notify();
         doubt
     }
@@ -213,5 +232,29 @@ impl<N: Neighbour> Owner<N> {
             sessions.take();
             orders.take().into_iter().for_each(|(source, doubt)| self.go_on(source, doubt));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quick_word_counts_only_if_no_silence_came_before_it() {
+        let (credit, at) = (Credit::default(), |ms| Instant(0) + Duration::from_millis(ms));
+        let is_quick = |question| matches!(question, ToFront::Doubt { is_quick: true, .. });
+        let word_at = |ms| {
+            credit.note_bytes(at(ms));
+            credit.note_word(true, at(ms)).map(is_quick)
+        };
+        let [first, second, third] = [(); 3].map(|()| Rc::<Doubt>::default());
+        credit.note_bytes(at(0));
+        assert!(is_quick(credit.ask(first.clone(), at(0))));
+        assert_eq!((word_at(1), first.is_wanted.get()), (None, Some(true)));
+
+        assert!(is_quick(credit.ask(second.clone(), at(2))));
+        assert_eq!((word_at(200), second.is_wanted.get()), (Some(false), None));
+        assert_eq!((word_at(201), second.is_wanted.get()), (None, Some(true)));
+        assert!(is_quick(credit.ask(third, at(202))));
     }
 }

@@ -65,7 +65,7 @@ impl<N: Neighbour> Owner<N> {
         trust: Trust,
     ) -> Result<Infallible, Failure> {
         let (mut reader, mut reassured_at) =
-            (Reader::new(stream, || caller.credit.note_bytes()), Instant::default());
+            (Reader::new(stream, || caller.credit.note_bytes(now())), Instant::default());
         loop {
             caller.activity.until(|| !caller.is_backed_up()).await;
             let head = reader.head().await?;
@@ -95,7 +95,9 @@ impl<N: Neighbour> Owner<N> {
                     }
                 }
                 ToOwner::Notice(Notice::Word { is_wanted }) => {
-                    caller.credit.note_word(is_wanted);
+                    if let Some(again) = caller.credit.note_word(is_wanted, now()) {
+                        caller.push(again);
+                    }
                     self.waiting.changed.notify();
                 }
                 ToOwner::Notice(Notice::Client(client)) => caller.origins.note_answer(client),

@@ -76,6 +76,8 @@ pub struct Channel {
     acknowledged: Cell<u64>,
     /// The id and serial of each write that the owner has doubted, and has had no word of.
     pub doubted: RefCell<Vec<(u32, Option<u64>)>>,
+    /// One of those doubts is not quick.
+    pub must_check_clock: Cell<bool>,
     /// Of the long answers that have come, and that the owner still counts against its window.
     pub untaken_bytes: Cell<usize>,
     pub pace: Pace,
@@ -111,6 +113,7 @@ impl Channel {
             numbers: Numbers::new(sender),
             acknowledged: Cell::new(0),
             doubted: RefCell::default(),
+            must_check_clock: Cell::default(),
             untaken_bytes: Cell::new(0),
             pace: Pace::default(),
             has_more: Signal::default(),

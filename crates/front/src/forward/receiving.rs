@@ -64,7 +64,8 @@ pub async fn receive(
             }
             ToFront::News(news) => hear(front, Some(node), *news),
             ToFront::Whose { id } => channel.notify(Notice::Client(channel.client_of(id).map(Box::new))),
-            ToFront::Doubt { id } => {
+            ToFront::Doubt { id, is_quick } => {
+                channel.must_check_clock.update(|must| must || !is_quick);
                 front.counters.doubted_writes.add();
                 channel.doubted.borrow_mut().push((id, channel.with_write(id, |write| write.serial)));
                 channel.activity.notify();

@@ -87,8 +87,11 @@ pub async fn vouch(front: &Front, channel: &Channel) -> Result<Infallible, Failu
     loop {
         channel.activity.until(|| !channel.doubted.borrow().is_empty()).await;
         let doubted = channel.doubted.take();
-        // This machine may have been paused without its clocks counting that. The wait also brings in any hang-up.
-        let is_time_known = front.backend.confirmed_time_us(HALF_CLOSE).await.is_ok();
+        // This machine may have been paused without its clocks counting that.
+        let is_time_known =
+            !channel.must_check_clock.take() || front.backend.confirmed_time_us(HALF_CLOSE).await.is_ok();
+        // It brings in any hang-up.
+        tenure_host::next_turn().await;
         front.note_uncounted_pause();
         // Until then it is not known which clients have given up.
         while front.is_waking() {

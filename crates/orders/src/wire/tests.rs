@@ -106,7 +106,8 @@ fn every_message_comes_back_the_same_and_only_when_whole() {
     let answers = answers.map(|answer| ToFront::Answer { id: 5, answer });
     let others = [
         ToFront::State { clock: Instant(1), arrivals: 2 },
-        ToFront::Doubt { id: 3 },
+        ToFront::Doubt { id: 3, is_quick: false },
+        ToFront::Doubt { id: 3, is_quick: true },
         ToFront::Whose { id: 4 },
     ];
     for bytes in answers.into_iter().chain(others).map(encoded_for_front) {

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! answer    id u32 | for REPLY and REFUSED, the encoded reply
+//! doubt     id u32 | 1 if it is quick, or nothing
 //! others    their fields, in order, with a flag as u8
 //! ```
 
@@ -31,8 +32,8 @@ pub enum ToFront {
     Reply { id: u32, reply: Strip },
     /// Begins each batch. By itself it says that the owner runs, though it has no answer ready.
     State { clock: Instant, arrivals: u64 },
-    /// Asks whether this write's client is still there (S22).
-    Doubt { id: u32 },
+    /// Asks whether this write's client is still there (S22). Unless `is_quick`, the front first checks its clock (S280).
+    Doubt { id: u32, is_quick: bool },
     /// Asks who sent this order, ahead of its answer (S220).
     Whose { id: u32 },
     /// Ahead of any answer that was given later.
@@ -67,7 +68,7 @@ pub fn put_to_front<'a>(output: &mut BytesMut, message: &'a ToFront) -> &'a [u8]
             return &[];
         }
         ToFront::Reply { id, reply } => (REPLY, id, &reply[..]),
-        ToFront::Doubt { id } => (DOUBT, id, &[][..]),
+        ToFront::Doubt { id, is_quick } => (DOUBT, id, if *is_quick { &[1][..] } else { &[] }),
         ToFront::Whose { id } => (WHOSE, id, &[][..]),
         ToFront::Answer { id, answer } => match answer {
             Answer::Reply(reply) => (REPLY, id, &reply[..]),
@@ -99,7 +100,7 @@ pub fn decode_to_front(mut body: BytesMut) -> Result<ToFront, Malformed> {
     }
     let id = body.try_get_u32_le()?;
     let answer = match kind {
-        DOUBT => return Ok(ToFront::Doubt { id }),
+        DOUBT => return Ok(ToFront::Doubt { id, is_quick: !body.is_empty() }),
         WHOSE => return Ok(ToFront::Whose { id }),
         REPLY => Answer::Reply(body.freeze()),
         REFUSED => Answer::Refused(body.freeze()),
