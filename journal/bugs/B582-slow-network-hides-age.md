@@ -8,8 +8,9 @@ Every release has it. It was seen only in the simulator.
 - **Cause.** Both excuses rested on a guess at when a pipeline began. A client that awaits each reply sends the same bytes at the same times.
 - **Fix.** Only a connection's first 40 ms excuse a hang-up, and a connection's age is known (S145). A young write is doubted like any other if its key has been written since its front last heard the owner.
   Youth now only spares it the further margin of 50 ms, on which no promise rests.
-- **Cost.** A half-close on an older connection refuses the writes that have not started. Writes of one key that race through different fronts take a word's round trips, and hold the key meanwhile.
+- **Cost.** A half-close on an older connection refuses the writes that have not started. Writes of one key that race through different fronts take a word's round trip, and hold the key meanwhile. A word took two, and S280 makes it one.
 - **Test.** The scene `time_out_on_a_slow_link` of the drill `given-up-writes`. With `S20.later` it fails by the eighth seed, and with `S22.young` by the fifth. B580's scene has its split and late packets back. 703 seeds pass.
+  `a_half_close_is_timed_from_its_own_pipeline` asked for the unsafe excuse. Its replacement sends the same bytes, and asks for `TRYAGAIN` and no write.
   The sabotage `S22.age` is gone, since a wrong age now loses nothing.
 
 | Other cures | Why not |

@@ -53,19 +53,18 @@ fn a_flush_stops_at_a_hang_up_that_comes_after_60_ms() {
     }
 }
 
+/// A slow network gives the same bytes at the same times, for one pipeline whose client has timed out.
 #[test]
-fn a_half_close_is_timed_from_its_own_pipeline() {
+fn a_half_close_is_timed_from_the_connections_first_request() {
     let cluster = Cluster::start(1, 1);
     let mut wire = cluster.connect(0);
-    let mut is_prompt = true;
     for _ in 0..3 {
-        let began = std::time::Instant::now();
         assert_eq!(wire.call("PING"), status("PONG"));
         thread::sleep(Duration::from_millis(50));
-        is_prompt &= began.elapsed() < Duration::from_millis(100);
     }
     socket2::SockRef::from(&wire.stream).set_tcp_cork(true).unwrap();
     wire.stream.write_all(&encode(&["SET k v"])).unwrap();
     wire.stream.shutdown(Shutdown::Write).unwrap();
-    assert!(wire.receive().unwrap() == ok() || !is_prompt);
+    assert_eq!(error_code(&wire.receive().unwrap()), Some("TRYAGAIN"));
+    assert_eq!(cluster.connect(0).call("GET k"), tenure_resp::Value::Null);
 }
