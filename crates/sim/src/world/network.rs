@@ -125,6 +125,8 @@ struct State {
 
 pub struct Network {
     pub weather: Weather,
+    /// While so, the weather splits and delays nothing.
+    pub is_steady: Cell<bool>,
     /// Where the seats and the other segments begin on a memory node, so that traps can tell verbs apart.
     pub landmarks: Cell<(u64, u64)>,
     state: RefCell<State>,
@@ -132,7 +134,7 @@ pub struct Network {
 
 impl Network {
     pub fn new(weather: Weather) -> Network {
-        Network { weather, landmarks: Cell::default(), state: RefCell::default() }
+        Network { weather, is_steady: Cell::default(), landmarks: Cell::default(), state: RefCell::default() }
     }
 
     /// Nothing passes from `from` to `to` for `span`; then it all arrives.
@@ -287,7 +289,7 @@ impl Network {
             return Err(ErrorKind::WouldBlock.into());
         }
         bytes.truncate(room);
-        let split = bytes.len() > 1 && world.dice.one_in(self.weather.split_odds);
+        let split = bytes.len() > 1 && !self.is_steady.get() && world.dice.one_in(self.weather.split_odds);
         let rest = split.then(|| bytes.split_off(1 + world.dice.below(bytes.len() - 1)));
         let rest = rest.filter(|_| world.dice.one_in(2));
         let count = bytes.len() + rest.as_ref().map_or(0, Bytes::len);
@@ -374,7 +376,7 @@ impl Network {
 impl State {
     fn send(&mut self, world: &World, id: PipeId, packet: Packet) {
         let Weather { latency_ns, spike_odds, .. } = world.network.weather;
-        let spikes = !world.is_calm() && world.dice.one_in(spike_odds);
+        let spikes = !world.is_calm() && !world.network.is_steady.get() && world.dice.one_in(spike_odds);
         let latency = if spikes { world.dice.magnitude(latency_ns..=LONGEST_SPIKE_NS) } else { latency_ns };
         let pipe = &mut self.pipes[id];
         let distance: u64 = [pipe.from, pipe.to].iter().filter_map(|end| self.distances.get(end)).sum();
