@@ -21,7 +21,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use rustix::fs::{FallocateFlags, IFlags, OFlags};
 use rustix::io::Errno;
 
-use self::bursts::bursts;
+use self::bursts::{Piece, bursts, joined};
 use self::mark::MarkFile;
 use self::scatter::Scatterer;
 use self::threads::Threads;
@@ -190,7 +190,7 @@ impl Disk for Files {
     async fn write_excerpts(&self, area: Area, excerpts: Vec<(u64, Excerpt)>) -> io::Result<()> {
         let file = self.area(area).file.clone();
         let job = move |scatterer: &mut Scatterer| {
-            let pieces: Vec<_> = excerpts.iter().map(|(offset, bytes)| (*offset, &**bytes)).collect();
+            let pieces = joined(excerpts.iter().map(|(offset, bytes)| (*offset, &**bytes)));
             write_in_bursts(scatterer, &file, &pieces)?;
             file.sync_data()
         };
@@ -209,11 +209,11 @@ impl Disk for Files {
     }
 }
 
-fn slices(pieces: Vec<(u64, Range<usize>)>, buffer: &[u8]) -> Vec<(u64, &[u8])> {
-    pieces.into_iter().map(|(offset, place)| (offset, &buffer[place])).collect()
+fn slices(pieces: Vec<(u64, Range<usize>)>, buffer: &[u8]) -> Vec<Piece<'_>> {
+    joined(pieces.into_iter().map(|(offset, place)| (offset, &buffer[place])))
 }
 
-fn write_in_bursts(scatterer: &mut Scatterer, file: &File, pieces: &[(u64, &[u8])]) -> io::Result<()> {
+fn write_in_bursts(scatterer: &mut Scatterer, file: &File, pieces: &[Piece<'_>]) -> io::Result<()> {
     bursts(pieces).try_for_each(|burst| scatterer.write(file, burst))
 }
 

@@ -2,6 +2,10 @@
 //!
 //! A commit waits for all that the disk was given before it, and a disk's time goes by requests as well as by bytes.
 
+use std::io::IoSlice;
+
+use smallvec::{SmallVec, smallvec};
+
 /// A request costs a disk about as much as this many bytes more.
 const REQUEST_BYTES: usize = 64 << 10;
 /// About as dear as a commit...
@@ -9,11 +13,34 @@ const BURST_BYTES: usize = 256 << 10;
 /// ...unless a write would take more than about this many. Then so much has gathered that the disk needs a longer queue.
 const MOST_BURSTS: usize = 16;
 
-/// An offset in a file, and what goes there.
-type Piece<'a> = (u64, &'a [u8]);
+/// One request of the disk: an offset in a file, and what goes there, one part after another.
+pub struct Piece<'a> {
+    pub offset: u64,
+    pub parts: SmallVec<[IoSlice<'a>; 2]>,
+}
 
-fn cost((_, bytes): &Piece<'_>) -> usize {
-    REQUEST_BYTES + bytes.len()
+impl Piece<'_> {
+    fn length(&self) -> usize {
+        self.parts.iter().map(|part| part.len()).sum()
+    }
+}
+
+fn cost(piece: &Piece<'_>) -> usize {
+    REQUEST_BYTES + piece.length()
+}
+
+/// A part shares the request of the one before it, if that ends where it begins and is short.
+pub fn joined<'a>(parts: impl IntoIterator<Item = (u64, &'a [u8])>) -> Vec<Piece<'a>> {
+    let mut pieces: Vec<Piece<'_>> = Vec::new();
+    for (offset, bytes) in parts {
+        match pieces.last_mut() {
+            Some(last) if last.length() < REQUEST_BYTES && last.offset + last.length() as u64 == offset => {
+                last.parts.push(IoSlice::new(bytes))
+            }
+            _ => pieces.push(Piece { offset, parts: smallvec![IoSlice::new(bytes)] }),
+        }
+    }
+    pieces
 }
 
 /// The pieces in order, in runs that are each written only when the one before has ended.
@@ -36,8 +63,8 @@ mod tests {
     /// How many pieces each burst has.
     fn counts(lengths: &[usize]) -> Vec<usize> {
         let bytes = vec![0; 4 << 20];
-        let pieces = Vec::from_iter((0..).zip(lengths.iter().map(|&length| &bytes[..length])));
-        assert!(bursts(&pieces).flatten().map(|piece| piece.0).eq(0..lengths.len() as u64));
+        let pieces = joined((0..).zip(lengths.iter().map(|&length| &bytes[..length])));
+        assert!(bursts(&pieces).flatten().map(|piece| piece.offset).eq(0..lengths.len() as u64));
         bursts(&pieces).map(<[_]>::len).collect()
     }
 
@@ -52,6 +79,15 @@ mod tests {
         assert_eq!(counts(&[128 << 10; 3]), [1; 3]);
         assert_eq!(counts(&[4096, 4 << 20, 4096, 4096]), [1, 1, 2]);
         assert_eq!(counts(&[]), []);
+    }
+
+    #[test]
+    fn a_lead_shares_its_placements_request_but_placements_do_not_pile_up() {
+        let bytes = vec![0; 124 << 10];
+        let segment = |start: u64| [(start, &bytes[..4096]), (start + 4096, &bytes[..])];
+        let pieces = joined([0, 128 << 10, 1 << 20].into_iter().flat_map(segment));
+        let found = Vec::from_iter(pieces.iter().map(|piece| (piece.offset, piece.length())));
+        assert_eq!(found, [0, 128 << 10, 1 << 20].map(|offset| (offset, 128 << 10)));
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! a virtual machine costs several times what the write itself does. Unlike io_uring, containers allow these calls.
 
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSlice};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
@@ -12,10 +12,12 @@ use std::ptr;
 
 use libc::{c_long, c_ulong, syscall};
 
+use super::bursts;
+
 /// Each counts against `fs.aio-max-nr`, which is 65,536 for the whole machine unless it has been raised.
 const PIECES_AT_ONCE: usize = 64;
 const COMMAND_READ: u16 = 0;
-const COMMAND_WRITE: u16 = 1;
+const COMMAND_WRITE_VECTORED: u16 = 8;
 
 /// The kernel's `struct iocb`.
 #[derive(Default)]
@@ -47,7 +49,7 @@ const _: () = assert!(size_of::<Submission>() == 64 && size_of::<Completion>() =
 
 /// An offset in a file, and a place in a buffer.
 type Piece = (u64, Range<usize>);
-/// An offset in a file, an address in memory, and a length.
+/// An offset in a file, an address in memory, and a length: of bytes, or of an array of parts.
 type Span = (u64, usize, usize);
 
 /// One thread's means of reading and writing. If the kernel grants it no context, it moves one piece at a time.
@@ -63,7 +65,7 @@ impl Scatterer {
             let address = buffer.as_mut_ptr().expose_provenance();
             let spans = pieces.iter().map(|(offset, place)| (*offset, address + place.start, place.len()));
             // SAFETY: they lie within `buffer`, which is borrowed exclusively.
-            let moved = unsafe { self.transfer(file, COMMAND_READ, spans) }?;
+            let moved = unsafe { self.transfer(file, COMMAND_READ, pieces.len(), spans) }?;
             for ((offset, place), moved) in pieces.iter().zip(moved) {
                 file.read_exact_at(&mut buffer[place.start + moved..place.end], offset + moved as u64)?;
             }
@@ -72,20 +74,20 @@ impl Scatterer {
     }
 
     /// Writes each piece at its offset. Does not sync.
-    pub fn write(&mut self, file: &File, pieces: &[(u64, &[u8])]) -> io::Result<()> {
+    pub fn write(&mut self, file: &File, pieces: &[bursts::Piece<'_>]) -> io::Result<()> {
         for pieces in pieces.chunks(PIECES_AT_ONCE) {
-            let spans = pieces
-                .iter()
-                .map(|(offset, bytes)| (*offset, bytes.as_ptr().expose_provenance(), bytes.len()));
-            // SAFETY: they are borrowed, and are only read.
-            let moved = unsafe { self.transfer(file, COMMAND_WRITE, spans) }?;
-            for ((offset, bytes), moved) in pieces.iter().zip(moved) {
-                file.write_all_at(&bytes[moved..], offset + moved as u64)?;
-            }
+            let spans = (pieces.iter())
+                .map(|piece| (piece.offset, piece.parts.as_ptr().expose_provenance(), piece.parts.len()));
+            let parts = pieces.iter().map(|piece| piece.parts.len()).sum();
+            // SAFETY: an `IoSlice` is the kernel's `struct iovec`. They and their bytes are borrowed, and are only read.
+            let moved = unsafe { self.transfer(file, COMMAND_WRITE_VECTORED, parts, spans) }?;
+            pieces.iter().zip(moved).try_for_each(|(piece, moved)| write_rest(file, piece, moved))?;
         }
         Ok(())
     }
 
+    /// Moves nothing if all the spans have only one part, since a plain call does that sooner.
+    ///
     /// # Safety
     ///
     /// As for [`Context::transfer`].
@@ -93,17 +95,25 @@ impl Scatterer {
         &mut self,
         file: &File,
         command: u16,
-        spans: impl ExactSizeIterator<Item = Span>,
+        parts: usize,
+        spans: impl Iterator<Item = Span>,
     ) -> io::Result<[usize; PIECES_AT_ONCE]> {
-        if self.context.is_none() && spans.len() > 1 {
+        if self.context.is_none() && parts > 1 {
             self.context = Context::new();
         }
         match &self.context {
             // SAFETY: the caller's promise is the same.
-            Some(context) if spans.len() > 1 => unsafe { context.transfer(file, command, spans) },
+            Some(context) if parts > 1 => unsafe { context.transfer(file, command, spans) },
             _ => Ok([0; PIECES_AT_ONCE]),
         }
     }
+}
+
+fn write_rest(file: &File, piece: &bursts::Piece<'_>, moved: usize) -> io::Result<()> {
+    let (mut parts, mut offset) = (piece.parts.clone(), piece.offset + moved as u64);
+    let mut rest = &mut parts[..];
+    IoSlice::advance_slices(&mut rest, moved);
+    rest.iter().try_for_each(|part| file.write_all_at(part, offset).map(|()| offset += part.len() as u64))
 }
 
 struct Context(c_ulong);
@@ -202,6 +212,22 @@ mod tests {
                 expected[offset as usize..][..BLOCK_BYTES].copy_from_slice(&buffer[place]);
             }
             assert!(std::fs::read(path).unwrap() == expected, "{count} pieces");
+        }
+    }
+
+    #[test]
+    fn a_pieces_parts_land_in_order_however_much_the_kernel_took_at_first() {
+        let (file, pieces) = (tempfile::tempfile().unwrap(), bursts::joined([(1, &b"ab"[..]), (3, b"cde")]));
+        let contents = || {
+            let mut found = [0; 6];
+            file.read_exact_at(&mut found, 0).map(|()| found).unwrap()
+        };
+        Scatterer::default().write(&file, &pieces).unwrap();
+        assert_eq!((pieces.len(), &contents()), (1, b"\0abcde"));
+        for moved in 0..=5 {
+            file.write_all_at(b"......", 0).unwrap();
+            write_rest(&file, &pieces[0], moved).unwrap();
+            assert_eq!(contents()[..], [&b"......"[..=moved], &b"abcde"[moved..]].concat());
         }
     }
 

@@ -7,6 +7,8 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeSet, BinaryHeap};
 
+use tenure_host::hooks;
+
 use super::{BLOCKS_PER_CHUNK, BlockSet, bit, blocks};
 use crate::BLOCK_BYTES;
 
@@ -16,10 +18,15 @@ const MOST_MUTATIONS: u64 = 64;
 /// What a dirty block needs of the journal.
 ///
 /// ```text
-/// the position of its first mutation, rounded down to a block | how many mutations, in the low bits
+/// the position of its first mutation, rounded down to a block | two flags | how many mutations
 /// ```
 type Need = u64;
-const COUNT_BITS: Need = BLOCK_BYTES as Need - 1;
+const POSITION_BITS: Need = !(BLOCK_BYTES as Need - 1);
+const COUNT_BITS: Need = 0xff;
+/// The first replaces the whole block, so a start ignores what the image file has there.
+const REPLACED: Need = 0x100;
+/// S240: the image file is given the block as the placement that follows it will leave it.
+const FORESEEN: Need = 0x200;
 
 pub struct Backlog {
     dirty: Vec<BlockSet>,
@@ -46,10 +53,28 @@ impl Backlog {
         self.dirty[block / BLOCKS_PER_CHUNK] & bit(block) != 0
     }
 
+    pub fn is_replaced(&self, block: usize) -> bool {
+        self.is_dirty(block) && self.needs[block] & REPLACED != 0
+    }
+
+    /// False again once the block has changed, or has been written back.
+    pub fn is_foreseen(&self, block: usize) -> bool {
+        self.is_dirty(block) && self.needs[block] & FORESEEN != 0
+    }
+
+    pub fn set_foreseen(&mut self, block: usize, is_foreseen: bool) {
+        self.needs[block] = self.needs[block] & !FORESEEN | if is_foreseen { FORESEEN } else { 0 };
+    }
+
     /// The mutation at `position` has changed the block. A chunk's mutations must come in order.
     pub fn note(&mut self, block: usize, position: u64, replaces_it: bool) {
-        let (chunk, since) = (block / BLOCKS_PER_CHUNK, position & !COUNT_BITS);
-        if replaces_it || !self.is_dirty(block) {
+        let (chunk, since) = (block / BLOCKS_PER_CHUNK, position & POSITION_BITS);
+        if !hooks::sabotaged("S240.changed") {
+            self.set_foreseen(block, false);
+        }
+        if replaces_it {
+            self.needs[block] = since | REPLACED | 1;
+        } else if !self.is_dirty(block) {
             self.needs[block] = since | 1;
         } else if self.needs[block] & COUNT_BITS < MOST_MUTATIONS {
             self.needs[block] += 1;
@@ -74,7 +99,7 @@ impl Backlog {
             let Reverse((queued_at, chunk)) = *first;
             let needs =
                 blocks(self.dirty[chunk]).map(|(index, _)| self.needs[chunk * BLOCKS_PER_CHUNK + index]);
-            match needs.min().map(|need| need & !COUNT_BITS) {
+            match needs.min().map(|need| need & POSITION_BITS) {
                 Some(since) if since == queued_at => return Some((since, chunk)),
                 Some(since) => *first = Reverse((since, chunk)),
                 None => {

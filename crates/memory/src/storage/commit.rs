@@ -107,10 +107,10 @@ impl Storage {
             }
             let position = body + *applied_bytes as u64;
             view.change(&mutation.range, self.synced_count() + 1, || {
-                work_bytes += image.apply(&mutation.unplaced(), position);
-                if mutation.is_placed {
-                    self.apply_placement(&mut image, mutation.placed());
-                }
+                work_bytes += match mutation.is_placed {
+                    true => self.apply_placement(&mut image, &mutation, position),
+                    false => image.apply(&mutation, position),
+                };
             });
             index.note(position, &mutation);
             *applied_bytes += mutation.encoded_bytes();

@@ -116,7 +116,6 @@ impl Image {
         for (block, _) in parts(blocks) {
             self.set_blank(block, false);
             self.touched[block * BLOCK_BYTES / HUGE_PAGE_BYTES] = true;
-            self.backlog.forget(block);
         }
     }
 
@@ -136,7 +135,7 @@ impl Image {
     }
 
     #[inline]
-    fn is_blank(&self, block: usize) -> bool {
+    pub(super) fn is_blank(&self, block: usize) -> bool {
         self.view.blank(block / BLOCKS_PER_CHUNK) & bit(block) != 0
     }
 

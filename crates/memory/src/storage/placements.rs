@@ -13,7 +13,7 @@ use super::{Mutation, overlap};
 use crate::BLOCK_BYTES;
 
 /// Every mutation looks at them all.
-const MOST_PLACEMENTS: usize = 256;
+pub const MOST_PLACEMENTS: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -43,6 +43,11 @@ impl Placement {
 
     pub(super) fn blocks(&self) -> Range<usize> {
         Placement::blocks_of(&self.whole)
+    }
+
+    /// The block in which it begins, unless that is one of its own, and what it puts at that block's end.
+    pub(super) fn lead(&self) -> Option<(usize, &[u8])> {
+        (!self.head.is_empty()).then(|| (self.whole.start / BLOCK_BYTES, &*self.head))
     }
 
     /// What is to be offered, at once. `None` while it waits for the disk.

@@ -5,6 +5,9 @@
 //! only if no other has touched its blocks since it began.
 //!
 //! D2: placing waits for neither write-back nor checkpoints, and never has a block in flight that write-back has too.
+//!
+//! S240: a mutation that begins within a block leaves that one, its *lead*, to the journal. Write-back would later spend a
+//! request of the disk on it. So if a start would ignore what the file has there, it is written with the others.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -14,10 +17,10 @@ use std::rc::{Rc, Weak};
 
 use tenure_host::{Signal, hooks};
 
-use super::placements::{Placement, State};
+use super::placements::{MOST_PLACEMENTS, Placement, State};
 use super::superblock::{self, PLACING_VERSION};
 use super::{BLOCKS_PER_CHUNK, Image, Mutation, Storage, bit, chunk_range, chunks};
-use crate::{Area, BLOCK_BYTES, Disk, Error};
+use crate::{Area, BLOCK_BYTES, Disk, Error, Pages};
 
 /// A placement takes a request of the disk to itself, which a shorter mutation does not repay.
 const SHORTEST_BYTES: usize = 24 << 10;
@@ -30,6 +33,8 @@ const SLICES_PER_GROUP: usize = 16;
 pub struct Placing {
     unwritten: RefCell<VecDeque<Weak<Placement>>>,
     due: Signal,
+    /// The chunks of the leads that are being written.
+    pub(super) leading: RefCell<Vec<usize>>,
 }
 
 impl Storage {
@@ -89,7 +94,7 @@ impl Storage {
 
     /// Writes and syncs the oldest placements, many at once: on a busy disk each write waits behind commits.
     pub(super) async fn place_forever(&self, disk: &impl Disk) -> Result<Infallible, Error> {
-        let unwritten = &self.placing.unwritten;
+        let (unwritten, mut leads) = (&self.placing.unwritten, Pages::zeroed(MOST_PLACEMENTS * BLOCK_BYTES)?);
         loop {
             self.placing.due.until(|| !unwritten.borrow().is_empty() && !self.must_raise_version()).await;
             tenure_host::end_of_turn().await;
@@ -103,6 +108,13 @@ impl Storage {
                 };
                 next.state.set(State::Writing);
                 total += next.blocks().len();
+                let place = group.len() * BLOCK_BYTES..(group.len() + 1) * BLOCK_BYTES;
+                if let Some(block) = self.foresee_lead(&next, leads.part_mut(place.clone())) {
+                    total += BLOCK_BYTES;
+                    // SAFETY: that place is filled again only for the next group, and the disk keeps no excerpt.
+                    let lead = unsafe { leads.excerpt(place) };
+                    excerpts.push((superblock::AREA_BYTES + (block * BLOCK_BYTES) as u64, lead));
+                }
                 excerpts
                     .push((superblock::AREA_BYTES + next.blocks().start as u64, self.image().excerpt(&next)));
                 group.push(next);
@@ -114,19 +126,46 @@ impl Storage {
             } else {
                 disk.write_excerpts(Area::Image, excerpts).await.map_err(Error::Disk)?;
             }
+            self.placing.leading.borrow_mut().clear();
             group.iter().for_each(|placement| placement.state.set(State::Synced));
             self.meters.placed_bytes.update(|placed| placed + total as u64);
             self.progress.notify();
         }
     }
 
-    /// Once its mutation is synced.
-    pub(super) fn apply_placement(&self, image: &mut Image, blocks: Range<usize>) {
+    /// S240: if the placement's lead may be written with it, copies that as the mutation will leave it, and says which block it is.
+    fn foresee_lead(&self, placement: &Placement, copy: &mut [u8]) -> Option<usize> {
+        let ((block, head), mut image) = (placement.lead()?, self.image());
+        let chunk = block / BLOCKS_PER_CHUNK;
+        // A blank block could be placed itself, over its copy.
+        let may_go = (image.backlog.is_replaced(block) || hooks::sabotaged("S240"))
+            && !image.is_blank(block)
+            && !self.writing_back.borrow().contains(&chunk);
+        image.backlog.set_foreseen(block, may_go);
+        may_go.then(|| {
+            let (front, end) = copy.split_at_mut(BLOCK_BYTES - head.len());
+            image.copy_out(block * BLOCK_BYTES, front);
+            end.copy_from_slice(head);
+            self.placing.leading.borrow_mut().push(chunk);
+            block
+        })
+    }
+
+    /// Once its mutation is synced. Returns the work done, as bytes copied.
+    pub(super) fn apply_placement(&self, image: &mut Image, mutation: &Mutation<'_>, position: u64) -> usize {
         hooks::probe("memory: a mutation was placed");
-        image.reveal(&blocks);
+        let (placed, lead) = (mutation.placed(), mutation.range.start / BLOCK_BYTES);
+        let has_lead = !mutation.bytes.is_empty() && image.backlog.is_foreseen(lead);
+        let work_bytes = image.apply(&mutation.unplaced(), position);
+        image.reveal(&placed);
+        if has_lead {
+            hooks::probe("memory: a lead was placed");
+        }
         let mut block_map = self.block_map.borrow_mut();
-        for block in blocks.start / BLOCK_BYTES..blocks.end / BLOCK_BYTES {
+        for block in placed.start / BLOCK_BYTES - usize::from(has_lead)..placed.end / BLOCK_BYTES {
+            image.backlog.forget(block);
             block_map.add(block / BLOCKS_PER_CHUNK, bit(block));
         }
+        work_bytes
     }
 }

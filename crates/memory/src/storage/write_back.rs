@@ -130,6 +130,12 @@ impl Storage {
         while work_bytes + CHUNK_BYTES <= piece.buffer.len()
             && let Some(chunk) = next(work_bytes)
         {
+            // D2: its lead is in flight. No other begins meanwhile.
+            if self.placing.leading.borrow().contains(&chunk) && !hooks::sabotaged("D2.lead") {
+                hooks::probe("memory: write-back waited for a lead");
+                self.writing_back.borrow_mut().push(chunk);
+                self.progress.until(|| !self.placing.leading.borrow().contains(&chunk)).await;
+            }
             let (filled, gathered) = (piece.filled, self.gather(chunk, &mut piece));
             self.writing_back.borrow_mut().extend((piece.filled > filled).then_some(chunk));
             work_bytes += gathered;

@@ -323,7 +323,7 @@ impl Recipe {
     pub fn exposing(rule: &str) -> Recipe {
         match rule {
             "S1" | "S1.mismatch" | "D1" | "D1.blank" => Recipe::PowerLoss,
-            "D2" => Recipe::Drill(Drill::Refills),
+            "D2" | "D2.lead" | "S240" | "S240.changed" => Recipe::Drill(Drill::Refills),
             "S9.bound" => Recipe::Drill(Drill::CutFrees),
             "S10" => Recipe::FullPool,
             "S10.index" => Recipe::Drill(Drill::LargeIndex),

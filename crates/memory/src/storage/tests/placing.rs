@@ -186,3 +186,77 @@ fn a_placement_shows_in_no_read_before_its_turn_even_one_that_is_not_yet_sent() 
         boot(&disk, work).await.unwrap();
     });
 }
+
+const HEADER_BYTES: usize = 48;
+
+/// As the cleaner's: all of a segment but its header.
+fn arrive_behind_header(storage: &Storage, random: &mut ChaCha8Rng, number: usize) -> Arrival {
+    let range = segment(number).start + HEADER_BYTES..segment(number).end;
+    let bytes = vec![random.random_range(1..=255); range.len()];
+    Arrival { placement: storage.place(&Mutation::new(range.clone(), &bytes)), range, bytes }
+}
+
+#[test]
+fn leads_among_rivals_and_crashes_lose_nothing_that_was_revealed() {
+    run(async {
+        for seed in 0..120 {
+            let (disk, model, mut random) =
+                (new_disk(seed), Rc::<Model>::default(), ChaCha8Rng::seed_from_u64(seed));
+            for _ in 0..8 {
+                let work = async |storage: &Storage, random: &mut ChaCha8Rng| {
+                    model.resume(storage);
+                    loop {
+                        let (number, header) =
+                            (random.random_range(..SEGMENTS), [random.random(); HEADER_BYTES]);
+                        let Range { start, end } = segment(number);
+                        // A free replaces the first block, unless it spares the header.
+                        model
+                            .write(storage, start + random.random_range(..4usize) / 3 * 8..end, &header)
+                            .await;
+                        model.settle().await;
+                        for _ in 0..random.random_range(0..8) / 3 {
+                            model.write(storage, SIZE - 16_000..SIZE, &[7; 16_000]).await;
+                            model.settle().await;
+                        }
+                        let arrival = arrive_behind_header(storage, random, number);
+                        for _ in 0..random.random_range(0..4) {
+                            tenure_host::next_turn().await;
+                        }
+                        if random.random_bool(0.3) {
+                            model.write(storage, start..start + 9, &[random.random(); 9]).await;
+                        }
+                        if random.random_bool(0.7) {
+                            model.admit(storage, arrival, random.random()).await;
+                        }
+                    }
+                };
+                live_and_crash(&disk, &mut random, work).await;
+                model.check_all(&disk).await.unwrap();
+            }
+        }
+    });
+}
+
+#[test]
+fn a_segment_that_is_placed_behind_its_header_leaves_nothing_to_write_back() {
+    run(async {
+        let (disk, model, mut random) = (new_disk(1), Rc::<Model>::default(), ChaCha8Rng::seed_from_u64(0));
+        let work = async |storage: &Storage| {
+            for number in 0..SEGMENTS {
+                model.write(storage, segment(number), &[1; HEADER_BYTES]).await;
+                model.settle().await;
+                model.admit(storage, arrive_behind_header(storage, &mut random, number), true).await;
+            }
+            // Two laps of the journal.
+            for _ in 0..2 * LONG_JOURNAL_BYTES / BLOCK_BYTES {
+                model.write(storage, 0..9, &[]).await;
+                model.settle().await;
+            }
+            assert_eq!(storage.meters.placed_bytes.get(), (SEGMENTS * SEGMENT_BYTES) as u64);
+            assert_eq!(storage.meters.write_back_bytes.get(), 0);
+        };
+        boot(&disk, work).await.unwrap();
+        disk.tear_all_unsynced();
+        model.check_all(&disk).await.unwrap();
+    });
+}

@@ -13,7 +13,7 @@ use crate::scenario::cluster::{Cluster, MemoryNode};
 use crate::world::Death;
 
 /// `None` if it refuses its disk.
-async fn link_to(node: &MemoryNode) -> Option<Link> {
+pub async fn link_to(node: &MemoryNode) -> Option<Link> {
     while !node.has_given_up.get() {
         if let Ok(link) = Link::connect(&node.address(), &Secrets::none(), Rc::default()).await {
             return Some(link);
