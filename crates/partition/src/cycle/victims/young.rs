@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 
+use tenure_host::hooks;
 use tenure_verbs::journal_bytes;
 
 use crate::Partition;
@@ -18,13 +19,21 @@ pub(super) struct LastChance(Range<u32>);
 
 impl LastChance {
     pub fn takes(&self, age: u32, live_share: f32) -> bool {
-        self.0.contains(&age) && live_share <= MOST_LIVE
+        let is_taken = self.0.contains(&age) && live_share <= MOST_LIVE;
+        if is_taken {
+            hooks::probe("cycle: a young segment was worth cleaning");
+        }
+        is_taken
     }
 }
 
 impl Partition {
     /// As if all partitions wrote alike. A hot one is early, but its segments die sooner too.
     pub(super) fn last_chance(&self) -> LastChance {
+        // The simulator's members are far too small for the rule.
+        if hooks::provoke("cycle: long journals") {
+            return LastChance(0..u32::MAX);
+        }
         let (pool, layout) = (&self.segments().pool, self.segments().pool.layout());
         let segment_bytes = u64::from(layout.segment_bytes);
         let size = |member| u64::from(pool.segment_count(member)) * segment_bytes;
