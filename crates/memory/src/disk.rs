@@ -63,7 +63,7 @@ pub trait Disk: 'static {
         }
     }
 
-    /// Writes to the journal, syncs it, and only then replaces the mark. That outlives the process at once, but a loss of
+    /// Writes to the journal, makes that write durable, and only then replaces the mark. That outlives the process at once, but a loss of
     /// power may leave an earlier mark, or garbage.
     fn commit(
         &self,

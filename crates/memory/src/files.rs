@@ -18,7 +18,8 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
-use rustix::fs::{FallocateFlags, IFlags, OFlags};
+use libc::{O_CREAT, O_DIRECT, O_DSYNC, O_EXCL, c_int};
+use rustix::fs::{FallocateFlags, IFlags};
 use rustix::io::Errno;
 
 use self::bursts::{Piece, bursts, joined};
@@ -53,8 +54,8 @@ struct AreaFile {
 }
 
 impl AreaFile {
-    fn open(path: &Path) -> Result<AreaFile, Error> {
-        let file = open_direct(path, false).map_err(failed("open", path))?;
+    fn open(path: &Path, flags: c_int) -> Result<AreaFile, Error> {
+        let file = open_direct(path, flags).map_err(failed("open", path))?;
         let metadata = file.metadata().map_err(failed("measure", path))?;
         // The node can serve without it, for as long as the disk has room.
         if let Err(error) = own_every_block(&file) {
@@ -93,7 +94,9 @@ impl Files {
             .and_then(|()| File::open(directory.join(".."))?.sync_all())
             .map_err(failed("sync", directory))?;
         let start = |name, count| Threads::start(name, count).map_err(failed("start threads for", directory));
-        let (journal, image) = (AreaFile::open(&disk.join("journal"))?, AreaFile::open(&disk.join("image"))?);
+        // S1, S241: a commit has no other sync. Not rustix's flag of that name, which is `O_SYNC`.
+        let journal = AreaFile::open(&disk.join("journal"), O_DSYNC)?;
+        let image = AreaFile::open(&disk.join("image"), 0)?;
         let mark = disk.join("mark");
         let mark = MarkFile::open(&mark).map_err(failed("open", &mark))?;
         File::open(&disk).and_then(|names| names.sync_all()).map_err(failed("sync", &disk))?;
@@ -128,19 +131,6 @@ impl Files {
         assert!(extents.iter().all(|extent| extent.end <= length.get()), "a transfer stays within its area");
         (file.clone(), pieces(extents).collect())
     }
-
-    fn synced_write(
-        &self,
-        area: Area,
-        extents: &[Extent],
-        buffer: &Arc<Pages>,
-    ) -> impl FnOnce(&mut Scatterer) -> io::Result<()> + use<> {
-        let ((file, pieces), buffer) = (self.prepare(area, extents), buffer.clone());
-        move |scatterer| {
-            write_in_bursts(scatterer, &file, &slices(pieces, &buffer))?;
-            file.sync_data()
-        }
-    }
 }
 
 impl Disk for Files {
@@ -174,13 +164,23 @@ impl Disk for Files {
     }
 
     async fn write(&self, area: Area, extents: &[Extent], buffer: &Arc<Pages>) -> io::Result<()> {
-        self.writer(area).run(self.synced_write(area, extents, buffer)).await
+        let ((file, pieces), buffer) = (self.prepare(area, extents), buffer.clone());
+        let job = move |scatterer: &mut Scatterer| {
+            write_in_bursts(scatterer, &file, &slices(pieces, &buffer))?;
+            file.sync_data()
+        };
+        self.writer(area).run(job).await
     }
 
     /// One job, so that a commit changes threads only twice.
     async fn commit(&self, extents: &[Extent], buffer: &Arc<Pages>, mark: Mark) -> io::Result<()> {
-        let (write, file) = (self.synced_write(Area::Journal, extents, buffer), self.mark.clone());
-        self.commits.run(move |scatterer| write(scatterer).and_then(|()| file.replace(&mark))).await
+        let ((file, pieces), buffer) = (self.prepare(Area::Journal, extents), buffer.clone());
+        let mark_file = self.mark.clone();
+        let job = move |scatterer: &mut Scatterer| {
+            scatterer.submit(&file, &slices(pieces, &buffer))?;
+            mark_file.replace(&mark)
+        };
+        self.commits.run(job).await
     }
 
     fn mark(&self) -> io::Result<Mark> {
@@ -240,9 +240,8 @@ fn discard(draft: &Path) -> Result<(), Error> {
     }
 }
 
-fn open_direct(path: &Path, create: bool) -> io::Result<File> {
-    let direct = OFlags::DIRECT.bits() as i32;
-    File::options().read(true).write(true).create_new(create).custom_flags(direct).open(path)
+fn open_direct(path: &Path, flags: c_int) -> io::Result<File> {
+    File::options().read(true).write(true).custom_flags(O_DIRECT | flags).open(path)
 }
 
 /// In steps, because XFS wants the whole range to be free, even where it is allocated already.
@@ -281,7 +280,7 @@ fn allocate(draft: &Path, size: u64) -> Result<(), Error> {
 
     let zeros = Pages::zeroed(MIB as usize)?;
     let create = |name, length, written| {
-        let file = open_direct(&draft.join(name), true)?;
+        let file = open_direct(&draft.join(name), O_CREAT | O_EXCL)?;
         rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, length)?;
         (0..written).step_by(zeros.len()).try_for_each(|offset| file.write_all_at(&zeros, offset))?;
         file.sync_all()
@@ -296,4 +295,18 @@ fn allocate(draft: &Path, size: u64) -> Result<(), Error> {
         File::open(draft)?.sync_all()
     };
     build().map_err(failed("allocate the node's files in", draft))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// With `O_SYNC` each change of the file's time would also wait for the file system's own journal.
+    #[test]
+    fn a_write_of_the_journal_syncs_its_data_and_no_more() {
+        let directory = tempfile::tempdir().unwrap();
+        let files = Files::open(directory.path(), MIB).unwrap();
+        let flags = rustix::fs::fcntl_getfl(&files.journal.file).unwrap();
+        assert_eq!(flags.bits() as c_int & libc::O_SYNC, O_DSYNC);
+    }
 }

@@ -64,8 +64,11 @@ impl Scatterer {
         for pieces in pieces.chunks(PIECES_AT_ONCE) {
             let address = buffer.as_mut_ptr().expose_provenance();
             let spans = pieces.iter().map(|(offset, place)| (*offset, address + place.start, place.len()));
-            // SAFETY: they lie within `buffer`, which is borrowed exclusively.
-            let moved = unsafe { self.transfer(file, COMMAND_READ, pieces.len(), spans) }?;
+            let moved = match pieces {
+                [_] => [0; _],
+                // SAFETY: they lie within `buffer`, which is borrowed exclusively.
+                _ => unsafe { self.transfer(file, COMMAND_READ, spans) }?,
+            };
             for ((offset, place), moved) in pieces.iter().zip(moved) {
                 file.read_exact_at(&mut buffer[place.start + moved..place.end], offset + moved as u64)?;
             }
@@ -75,19 +78,25 @@ impl Scatterer {
 
     /// Writes each piece at its offset. Does not sync.
     pub fn write(&mut self, file: &File, pieces: &[bursts::Piece<'_>]) -> io::Result<()> {
+        match pieces {
+            [only] if only.parts.len() == 1 => write_rest(file, only, 0),
+            _ => self.submit(file, pieces),
+        }
+    }
+
+    /// The same, but asynchronously even for one piece. S241: if the file's writes are synchronous, the kernel then goes from
+    /// the write to its sync by itself, and this thread needs a core only at the end.
+    pub fn submit(&mut self, file: &File, pieces: &[bursts::Piece<'_>]) -> io::Result<()> {
         for pieces in pieces.chunks(PIECES_AT_ONCE) {
             let spans = (pieces.iter())
                 .map(|piece| (piece.offset, piece.parts.as_ptr().expose_provenance(), piece.parts.len()));
-            let parts = pieces.iter().map(|piece| piece.parts.len()).sum();
             // SAFETY: an `IoSlice` is the kernel's `struct iovec`. They and their bytes are borrowed, and are only read.
-            let moved = unsafe { self.transfer(file, COMMAND_WRITE_VECTORED, parts, spans) }?;
+            let moved = unsafe { self.transfer(file, COMMAND_WRITE_VECTORED, spans) }?;
             pieces.iter().zip(moved).try_for_each(|(piece, moved)| write_rest(file, piece, moved))?;
         }
         Ok(())
     }
 
-    /// Moves nothing if all the spans have only one part, since a plain call does that sooner.
-    ///
     /// # Safety
     ///
     /// As for [`Context::transfer`].
@@ -95,16 +104,15 @@ impl Scatterer {
         &mut self,
         file: &File,
         command: u16,
-        parts: usize,
         spans: impl Iterator<Item = Span>,
     ) -> io::Result<[usize; PIECES_AT_ONCE]> {
-        if self.context.is_none() && parts > 1 {
+        if self.context.is_none() {
             self.context = Context::new();
         }
         match &self.context {
             // SAFETY: the caller's promise is the same.
-            Some(context) if parts > 1 => unsafe { context.transfer(file, command, spans) },
-            _ => Ok([0; PIECES_AT_ONCE]),
+            Some(context) => unsafe { context.transfer(file, command, spans) },
+            None => Ok([0; PIECES_AT_ONCE]),
         }
     }
 }
@@ -201,7 +209,8 @@ mod tests {
             buffer.chunks_mut(BLOCK_BYTES).zip(1..=200).for_each(|(block, fill)| block.fill(fill));
             let offsets = (0..count).rev().map(|index| (2 * index * BLOCK_BYTES) as u64);
             let places = (0..count).map(|index| index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES);
-            let (pieces, file) = (offsets.zip(places).collect::<Vec<_>>(), open_direct(&path, true).unwrap());
+            let (pieces, file) =
+                (offsets.zip(places).collect::<Vec<_>>(), open_direct(&path, libc::O_CREAT).unwrap());
             write(&mut Scatterer::default(), &file, &slices(pieces.clone(), &buffer)).unwrap();
             let mut read = Pages::zeroed(buffer.len()).unwrap();
             Scatterer::default().read(&file, &pieces, &mut read).unwrap();

@@ -47,7 +47,7 @@ impl Placement {
 
     /// The block in which it begins, unless that is one of its own, and what it puts at that block's end.
     pub(super) fn lead(&self) -> Option<(usize, &[u8])> {
-        (!self.head.is_empty()).then(|| (self.whole.start / BLOCK_BYTES, &*self.head))
+        (!self.head.is_empty()).then_some((self.whole.start / BLOCK_BYTES, &*self.head))
     }
 
     /// What is to be offered, at once. `None` while it waits for the disk.
