@@ -1,21 +1,36 @@
 //! The store, as the control plane steers it.
 
+use std::cell::OnceCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_control::{Bars, Holder, Intent, NodeId};
+use tenure_control::{Bars, Control, Holder, Intent, NodeId, State};
 use tenure_front::Heat;
 use tenure_owner::Owner;
 use tenure_pool::{PartitionId, Pool};
 use tenure_store::{MoveError, Standing};
 
 use crate::common::Setup;
+use crate::lines::{Line, Lines};
 use crate::node::OwnFront;
 
 pub struct StoreHolder {
     pub owner: Rc<Owner<OwnFront>>,
     pub heat: Rc<Heat>,
     pub setup: Rc<Setup>,
+    pub pool: Pool,
+    /// That which steers this.
+    pub control: Rc<OnceCell<Control>>,
+    pub lines: Rc<Lines>,
+}
+
+impl StoreHolder {
+    fn line_to_owner(&self, partition: PartitionId) -> Option<Rc<Line>> {
+        let view = self.control.get()?.view();
+        let owner = Some(view.route(partition)?.owner).filter(|owner| owner.state != State::Unreachable)?;
+        let owner = &owner.identity;
+        Some(self.lines.to(&self.setup, &self.pool, owner.node, &owner.address))
+    }
 }
 
 impl Holder for StoreHolder {
@@ -97,7 +112,7 @@ impl Holder for StoreHolder {
     ) -> Result<u64, MoveError> {
         self.owner
             .store
-            .receive(partition, patience, intent)
+            .receive_from(self.line_to_owner(partition).as_deref(), partition, patience, intent)
             .await
             .inspect(|_| self.owner.note_arrival(partition, true))
     }

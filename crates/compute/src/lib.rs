@@ -9,6 +9,7 @@
 //! | `lifecycle`, `address_conflicts` | How a node starts and leaves |
 //! | `node`, `routes`, `readings`, `demand` | What a node is to its front and its owner |
 //! | `holder` | What it is to the control plane |
+//! | `lines` | What it is to the other end of a move |
 
 mod address_conflicts;
 mod common;
@@ -19,6 +20,7 @@ mod gateways;
 mod holder;
 mod http;
 mod lifecycle;
+mod lines;
 mod node;
 mod process;
 mod readings;

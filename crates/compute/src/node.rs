@@ -24,7 +24,7 @@ use tenure_store::Store;
 use crate::common::{Setup, callee};
 use crate::gateways::Gateways;
 use crate::holder::StoreHolder;
-use crate::{demand, readings, routes};
+use crate::{demand, lines, readings, routes};
 
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
 /// Once one loss is known, the others are waited for only so that the front judges them all at once.
@@ -50,10 +50,19 @@ pub fn start(setup: Rc<Setup>, pool: Pool) -> Result<(Rc<Node>, Rc<Front>), Addr
     };
     let owner = Owner::start(Store::new(pool.clone(), leases.clone(), options), layout, OwnFront::default());
     let heat = Rc::new(Heat::default());
-    let holder = StoreHolder { owner: owner.clone(), heat: heat.clone(), setup: setup.clone() };
+    let steering = Rc::new(OnceCell::new());
+    let holder = StoreHolder {
+        owner: owner.clone(),
+        heat: heat.clone(),
+        setup: setup.clone(),
+        pool: pool.clone(),
+        control: steering.clone(),
+        lines: Rc::default(),
+    };
     let (node, address) = (setup.id, config.advertise.clone());
     let identity = Identity { node, process: ProcessId::new(process.id() as u32), address };
     let control = Control::start(pool.clone(), leases, holder, identity, process.planner.clone())?;
+    steering.get_or_init(|| control.clone());
     let front_config = tenure_front::Config {
         id: NodeId(setup.id.0),
         advertise: config.advertise.clone(),
@@ -203,8 +212,12 @@ impl Backend for Node {
             let delay = setup.process.login_delays.of(caller, !setup.process.id());
             let version =
                 handshake::authenticate(&stream, setup.config.peer_secrets(), delay, me, &hello).await;
-            if let Some(version) = version {
-                spawn(async move { owner.serve(&stream, Trust::Node, version).await });
+            match version {
+                Some(_) if handshake::is_for_line(&hello) => {
+                    spawn(async move { lines::serve(owner.store.clone(), &stream).await })
+                }
+                Some(version) => spawn(async move { owner.serve(&stream, Trust::Node, version).await }),
+                None => {}
             }
             version.is_some()
         })

@@ -1,7 +1,7 @@
 //! How a connection to another node's client port opens.
 //!
 //! ```text
-//! dialler    TENURE.PEER <versions> <challenge, pool id, node id>      (a RESP request)
+//! dialler    TENURE.PEER <versions> <challenge, pool id, node id>      (a RESP request; an `m` after the ids asks for a line)
 //! listener   '+' challenge                                            (or a RESP error)
 //! dialler    proof
 //! listener   '+' proof versions                                       (or a RESP error)
@@ -20,10 +20,11 @@ use tenure_resp::{Request, parse_integer, write_request};
 use tenure_verbs::{LoginDelay, Proof, Secrets, Versions};
 
 use crate::wire::{Malformed, SPOKEN};
-use crate::{Failure, NodeId};
+use crate::{Failure, NodeId, moving};
 
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) const HELLO: &[u8] = b"TENURE.PEER";
+const FOR_MOVES: &[u8] = b"m";
 const WRONG_NODE: &str = "WRONGNODE";
 
 /// The node that a connection is meant to reach.
@@ -42,15 +43,35 @@ impl Callee {
 }
 
 pub async fn dial(address: &str, secrets: &Secrets, callee: Callee) -> Result<Stream, Failure> {
-    let stream = Stream::connect(address)?;
-    timeout(PATIENCE, introduce(&stream, secrets, callee)).await.ok_or(Failure::Silent)??;
-    Ok(stream)
+    Ok(connect(address, secrets, callee, &[]).await?.0)
 }
 
-async fn introduce(stream: &Stream, secrets: &Secrets, callee: Callee) -> Result<u16, Failure> {
+/// Opens a [line](moving).
+pub async fn dial_line(address: &str, secrets: &Secrets, callee: Callee) -> Result<Stream, Failure> {
+    let (stream, version) = connect(address, secrets, callee, FOR_MOVES).await?;
+    if version >= moving::VERSION { Ok(stream) } else { Err(Failure::WrongVersion) }
+}
+
+pub fn is_for_line(hello: &Request) -> bool {
+    hello.argument(2).get(3 * size_of::<u128>()..) == Some(FOR_MOVES)
+}
+
+async fn connect(
+    address: &str,
+    secrets: &Secrets,
+    callee: Callee,
+    end: &[u8],
+) -> Result<(Stream, u16), Failure> {
+    let stream = Stream::connect(address)?;
+    let version =
+        timeout(PATIENCE, introduce(&stream, secrets, callee, end)).await.ok_or(Failure::Silent)??;
+    Ok((stream, version))
+}
+
+async fn introduce(stream: &Stream, secrets: &Secrets, callee: Callee, end: &[u8]) -> Result<u16, Failure> {
     let (mine, [dialler, listener], mut hello) = (random(), callee.purposes(), BytesMut::new());
-    let body = [mine, callee.pool, callee.node.0].map(u128::to_le_bytes);
-    write_request(&mut hello, &[HELLO, SPOKEN.encode().to_string().as_bytes(), body.as_flattened()]);
+    let body = [[mine, callee.pool, callee.node.0].map(u128::to_le_bytes).as_flattened(), end].concat();
+    write_request(&mut hello, &[HELLO, SPOKEN.encode().to_string().as_bytes(), &body]);
     stream.write_all(&hello).await?;
     let challenges = [mine, read_acceptance(stream, size_of::<u128>()).await?.get_u128_le()];
     stream.write_all(&secrets.prove(&dialler, challenges)).await?;

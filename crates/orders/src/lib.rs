@@ -14,6 +14,7 @@ mod get;
 pub mod handshake;
 pub mod link;
 pub mod login;
+pub mod moving;
 pub mod news;
 mod order;
 mod roll;

@@ -7,7 +7,7 @@ use bytes::{Bytes, BytesMut};
 use tenure_host::{hooks, now};
 use tenure_pool::{Leases, Moment, PartitionId, Pool};
 
-use crate::authority::{Authority, Hearsay};
+use crate::authority::{Authority, Bell, Hearsay};
 use crate::copies::{Pace, Service};
 use crate::cycle::{Cleaner, MOST_CYCLES};
 use crate::expiry::PutOff;
@@ -128,6 +128,7 @@ pub struct Partition {
     pub(crate) id: PartitionId,
     pub(crate) site: Rc<Site>,
     pub(crate) authority: Rc<Authority>,
+    pub(crate) bell: Bell,
     pub(crate) log: RefCell<Log>,
     pub(crate) bridge: Bridge,
     pub(crate) history: History,

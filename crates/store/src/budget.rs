@@ -8,9 +8,11 @@ use tenure_host::{next_tick, next_turn};
 use tenure_partition::{Footprint, KeyHash, Partition};
 
 use crate::upkeep::TICK;
-use crate::{Entry, Operation, Options, Store};
+use crate::{Entry, Operation, Options, PageRoom, Store};
 
 const LOADS_AT_ONCE: usize = 4;
+/// S260: pages that nobody has asked for are loaded only after this many rounds with no request and no handover.
+const IDLE_ROUNDS: u32 = 3;
 /// The room kept for fixed bytes falls by one part in this many each round.
 const FIXED_ROOM_DECAY: usize = 32;
 
@@ -23,6 +25,8 @@ pub(crate) struct Cache {
     /// The recent peak of the fixed bytes. Tails grow and vanish with each checkpoint, and shares that
     /// followed them would keep dropping what they had just loaded.
     fixed_room: usize,
+    /// Rounds until the worker counts as idle.
+    busy_rounds: u32,
 }
 
 impl Cache {
@@ -34,6 +38,7 @@ impl Cache {
             split: Split::with_policy(budget, options.cache_policy),
             page_share: 1.0,
             fixed_room: 0,
+            busy_rounds: 0,
         }
     }
 
@@ -47,9 +52,17 @@ impl Cache {
         (entry, values)
     }
 
-    /// How much of an arriving partition's pages to load before it serves.
-    pub fn room_for_pages(&self, page_bytes: usize) -> usize {
-        ((page_bytes as f64 * self.page_share) as usize).min(self.budget / 2)
+    /// How much of an arriving partition's pages to ask its giver for.
+    pub fn room_for_pages(&self) -> PageRoom {
+        PageRoom {
+            share: self.page_share as f32,
+            most_bytes: (self.budget / 2).try_into().unwrap_or(u32::MAX),
+        }
+    }
+
+    /// Requests have come, or are about to.
+    pub fn note_activity(&mut self) {
+        self.busy_rounds = IDLE_ROUNDS + 1;
     }
 
     fn shares(&mut self, footprints: &[(Rc<Partition>, Footprint)]) -> Shares {
@@ -98,15 +111,21 @@ impl BudgetDivider {
 
 impl<O: Operation> Store<O> {
     pub(crate) async fn keep_to_budget(self) {
+        let (cache, mut requests) = (&self.0.shared.cache, 0);
         loop {
             let loads = self.divide_budget();
-            while self.0.shared.cache.borrow_mut().values.shrink_step() {
+            while cache.borrow_mut().values.shrink_step() {
                 next_turn().await;
             }
+            if std::mem::replace(&mut requests, self.requests_so_far()) < requests {
+                cache.borrow_mut().note_activity();
+            }
+            let busy_rounds = cache.borrow().busy_rounds.saturating_sub(1);
+            cache.borrow_mut().busy_rounds = busy_rounds;
+            let loads =
+                loads.into_iter().take_while(|_| busy_rounds == 0 && self.requests_so_far() <= requests);
             // Pages that cannot be loaded now are tried again in the next round.
-            let load = async |(partition, bytes): (Rc<Partition>, usize)| {
-                _ = partition.load_pages_up_to(bytes).await
-            };
+            let load = async |partition: Rc<Partition>| _ = partition.load_pages().await;
             stream::iter(loads).for_each_concurrent(LOADS_AT_ONCE, load).await;
             next_tick(TICK).await;
         }
@@ -117,8 +136,8 @@ impl<O: Operation> Store<O> {
         partitions.map(|partition| (partition.clone(), partition.footprint())).collect()
     }
 
-    /// Shrinks what is over its share, and returns the pages to load.
-    fn divide_budget(&self) -> Vec<(Rc<Partition>, usize)> {
+    /// Shrinks what is over its share, and returns the partitions with room for more pages.
+    fn divide_budget(&self) -> Vec<Rc<Partition>> {
         let (footprints, cache) = (self.footprints(), &mut *self.0.shared.cache.borrow_mut());
         let shares = cache.shares(&footprints);
         let weight = footprints.iter().map(|(_, footprint)| footprint.page_bytes).sum();
@@ -127,13 +146,11 @@ impl<O: Operation> Store<O> {
         let mut loads = Vec::new();
         for (partition, footprint) in footprints {
             let (all, resident) = (footprint.page_bytes, footprint.resident_page_bytes);
-            let room = pages.deal(all, resident, all);
-            if room < resident {
-                partition.drop_pages_beyond(room);
-            }
+            let room = pages.deal(all, footprint.page_room, all);
+            partition.set_page_room(room);
             partition.resize_shortcuts(shortcuts.deal(all, footprint.shortcut_bytes, usize::MAX));
             if room > resident {
-                loads.push((partition, room));
+                loads.push(partition);
             }
         }
         cache.values.set_budget(shares.values + pages.bytes + shortcuts.bytes);

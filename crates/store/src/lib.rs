@@ -69,7 +69,7 @@ pub use clock::{Clock, Time};
 pub use feed::FeedPage;
 pub use keys::{Entry, Keys};
 pub use meter::{BUDGET_BYTES, BUDGET_TIME};
-pub use moves::MoveError;
+pub use moves::{Giver, MoveError, PageRoom};
 pub use observer::Observer;
 pub use operation::{Access, Operation, Outcome, Refusal, ScanError};
 pub use outlet::{FREE_REPLY_BYTES, Length, Outlet};

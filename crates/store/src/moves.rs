@@ -1,11 +1,14 @@
 //! Partitions arriving and leaving. The caller runs one move of a partition at a time, to its end.
 
+use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join;
+use bytes::Bytes;
+use futures_util::future::{Either, join, select};
 use tenure_host::{Instant, hooks, now, sleep, spawn, timeout};
-use tenure_partition::{Error, Intent, Offer, Partition};
+use tenure_partition::{Error, Intent, Offer, Offering, Partition};
 use tenure_pool::PartitionId;
 
 use crate::activity::Step;
@@ -15,6 +18,41 @@ use crate::{Operation, Standing, Store};
 /// How long a giver relies on an offer that it has seen, while it waits for its running cycle and its last append.
 const OFFER_FRESHNESS: Duration = Duration::from_secs(1);
 const DAMAGE_POLL: Duration = Duration::from_millis(500);
+/// A receiver whose giver has kept it waiting this long reads the pool too, and goes by whichever is first.
+const BRIEFING_PATIENCE: Duration = Duration::from_millis(100);
+/// Longer than an offer stands.
+const LONGEST_RING: Duration = Duration::from_secs(20);
+
+/// How much of a partition's index pages a receiver can cache.
+#[derive(Clone, Copy)]
+pub struct PageRoom {
+    pub share: f32,
+    pub most_bytes: u32,
+}
+
+/// A receiver's way to its giver's store. A move needs no answer from it (C70, C71).
+pub trait Giver {
+    /// Of [`Store::briefing`].
+    fn briefing(&self, id: PartitionId, room: PageRoom) -> impl Future<Output = Option<Bytes>>;
+    /// For how long some briefing has been awaited.
+    fn lateness(&self) -> Duration;
+    /// Ends with [`Store::hear_of_offer`], or once that is out of reach.
+    fn tell_of_offer(&self, id: PartitionId) -> impl Future<Output = ()>;
+}
+
+impl<O: Operation> Giver for Store<O> {
+    async fn briefing(&self, id: PartitionId, room: PageRoom) -> Option<Bytes> {
+        Store::briefing(self, id, room).map(Bytes::from)
+    }
+
+    fn lateness(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    async fn tell_of_offer(&self, id: PartitionId) {
+        self.hear_of_offer(id).await;
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MoveError {
@@ -47,10 +85,23 @@ impl<O: Operation> Store<O> {
         patience: Duration,
         intent: impl Fn() -> I,
     ) -> Result<u64, MoveError> {
+        self.receive_from(None::<&Self>, id, patience, intent).await
+    }
+
+    /// The same, with the help of that owner.
+    pub async fn receive_from<I: Into<Intent>>(
+        &self,
+        giver: Option<&impl Giver>,
+        id: PartitionId,
+        patience: Duration,
+        intent: impl Fn() -> I,
+    ) -> Result<u64, MoveError> {
         let shared = &self.0.shared;
         shared.clock.learn().await;
-        let offering =
-            shared.site.prepare_offer(id, |bytes| shared.cache.borrow().room_for_pages(bytes)).await?;
+        let offering = match giver {
+            Some(giver) => self.prepare_offer(giver, id).await?,
+            None => shared.site.prepare_offer(id).await?,
+        };
         // A late offer would displace that of the worker which has been chosen since.
         if intent().into() != Intent::Receive {
             return Err(Error::TimedOut("its index to load").into());
@@ -62,8 +113,50 @@ impl<O: Operation> Store<O> {
             ownership.able_tick.set(shared.tick.get());
             intent()
         };
-        self.welcome(&ownership, offering.receive(now() + patience, goes_on_waiting).await)?;
+        let ringing = async {
+            if let Some(giver) = giver {
+                giver.tell_of_offer(id).await;
+            }
+        };
+        self.welcome(&ownership, offering.receive_ringing(now() + patience, goes_on_waiting, ringing).await)?;
+        shared.cache.borrow_mut().note_activity();
         Ok(bytes_read as u64)
+    }
+
+    async fn prepare_offer(&self, giver: &impl Giver, id: PartitionId) -> Result<Offering, Error> {
+        let (site, room) = (&self.0.shared.site, self.0.shared.cache.borrow().room_for_pages());
+        let patience = BRIEFING_PATIENCE.saturating_sub(giver.lateness());
+        let has_come = Cell::new(false);
+        let briefing = async { giver.briefing(id, room).await.inspect(|_| has_come.set(true)) };
+        let mut briefed = pin!(site.prepare_offer_by(id, briefing));
+        let from_pool = pin!(site.prepare_offer(id));
+        let early = match timeout(patience, &mut briefed).await {
+            // It is the pool that is slow.
+            None if has_come.get() => briefed.await,
+            None => match select(briefed, from_pool).await {
+                Either::Left((Some(offering), _)) => return Ok(offering),
+                Either::Left((None, from_pool)) => return from_pool.await,
+                Either::Right((outcome, _)) => return outcome,
+            },
+            Some(early) => early,
+        };
+        match early {
+            Some(offering) => Ok(offering),
+            None => from_pool.await,
+        }
+    }
+
+    /// C70: for a worker that is to receive the partition.
+    pub fn briefing(&self, id: PartitionId, room: PageRoom) -> Option<Vec<u8>> {
+        let fitting = |bytes| ((bytes as f64 * f64::from(room.share)) as usize).min(room.most_bytes as usize);
+        self.ownership(id)?.serving()?.briefing(fitting)
+    }
+
+    /// C71: a receiver's offer is on its way to the seats. Returns once the partition is no longer served here.
+    pub async fn hear_of_offer(&self, id: PartitionId) {
+        let Some(ownership) = self.ownership(id) else { return };
+        ownership.serving().inspect(|partition| partition.hear_of_offer());
+        ownership.reaches(now() + LONGEST_RING, || ownership.serving().is_none()).await;
     }
 
     /// Gives the partition to the worker that offers to receive it.

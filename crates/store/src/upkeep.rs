@@ -32,7 +32,7 @@ impl<O: Operation> Store<O> {
                 .ownerships
                 .borrow_mut()
                 .retain(|_, ownership| ownership.standing.get() != Standing::Absent);
-            let so_far = self.0.ownerships.borrow().values().map(|ownership| ownership.requests.get()).sum();
+            let so_far = self.requests_so_far();
             if std::mem::replace(&mut requests, so_far) < so_far {
                 self.0.shared.site.note_requests();
             }
@@ -64,6 +64,11 @@ impl<O: Operation> Store<O> {
                 }
             }
         }
+    }
+
+    /// For the partitions that are here.
+    pub(crate) fn requests_so_far(&self) -> u64 {
+        self.0.ownerships.borrow().values().map(|ownership| ownership.requests.get()).sum()
     }
 
     /// An append starts its own partition's cycle if there is room. This starts those that had to wait, and

@@ -20,8 +20,8 @@ pub use self::to_owner::{
     Notice, Permit, ToOwner, decode_to_owner, put_get, put_notice, put_order, split_get,
 };
 
-/// Only a front of version 6 is asked [whose](ToFront::Whose) an order is.
-pub const SPOKEN: Versions = Versions { oldest: 5, newest: 6 };
+/// Only a front of version 6 is asked [whose](ToFront::Whose) an order is. Version 7 adds [lines](crate::moving).
+pub const SPOKEN: Versions = Versions { oldest: 5, newest: 7 };
 /// S57: those of a client, with room for what a front adds: a database's prefix on each key, or a word of its own.
 pub const REQUEST_LIMITS: Limits = Limits {
     request_bytes: Limits::DEFAULT.request_bytes + 32 * Limits::DEFAULT.arguments,
@@ -48,7 +48,7 @@ impl From<TryGetError> for Malformed {
 
 /// `body` returns the kind. `rest_bytes` more will follow it.
 #[inline(always)]
-fn put_message(output: &mut BytesMut, rest_bytes: usize, body: impl FnOnce(&mut BytesMut) -> u8) {
+pub(crate) fn put_message(output: &mut BytesMut, rest_bytes: usize, body: impl FnOnce(&mut BytesMut) -> u8) {
     let start = output.len();
     output.extend_from_slice(&[0; HEAD_BYTES]);
     output[start + 4] = body(output);

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
-use futures_util::future::{join, select};
+use futures_util::future::{join, ready, select, try_join};
 use futures_util::stream::FuturesUnordered;
-use tenure_host::{Instant, hooks, now, sleep, sleep_until, timeout};
+use tenure_host::{Instant, Signal, hooks, now, sleep, sleep_until, timeout};
 use tenure_pool::{Lease, MemberId, PartitionId, Pool, PoolError};
 
 use super::Recovery;
@@ -20,11 +20,12 @@ use crate::format::root::Root;
 use crate::format::seat::{Bid, OFFER_AT, OFFER_BYTES, Promise, Seat, decode_offer, encode_offer};
 use crate::{Error, Partition, Site, Timing};
 
-/// The keys are not served from the giver's last answer until the receiver has noticed, so it keeps to this period, or
-/// half a commit, for as long as a giver may take to read the plan and end a cycle.
+/// The keys are not served from the giver's last answer until the receiver has noticed. So unless the giver will say when that
+/// is, it keeps to this period, or half a commit, for as long as a giver may take to read the plan and end a cycle.
 const SEAT_POLL: Duration = Duration::from_millis(1);
 const USUAL_WAIT: Duration = Duration::from_millis(150);
 const OFFER_POLL: Duration = Duration::from_millis(4);
+/// C71: that of an end which the other will ring.
 const SLOWEST_POLL: Duration = Duration::from_millis(32);
 /// How often a receiver that waits reads what has been appended.
 const FOLLOWING: Duration = Duration::from_millis(50);
@@ -64,14 +65,39 @@ impl From<bool> for Intent {
 /// What one receiver asks for, on a majority of the seats.
 pub struct Offer(Vec<(MemberId, Promise)>);
 
+/// C71: a receiver rings its giver as it offers, and the giver answers as it stops. That decides only when each looks at the seats.
+#[derive(Default)]
+pub(crate) struct Bell {
+    rung_at: Cell<Option<Instant>>,
+    rung: Signal,
+}
+
+impl Bell {
+    fn ring(&self) {
+        self.rung_at.set(Some(now()));
+        self.rung.notify();
+    }
+
+    async fn has_rung(&self) {
+        self.rung.until(|| self.rung_at.get().is_some()).await;
+    }
+}
+
 impl Site {
-    /// The receiver's first half of a handover. `room` is told the size of the pages, and says how much of
-    /// that to load.
-    pub async fn prepare_offer(
+    /// The receiver's first half of a handover, from its giver's [briefing](Partition::briefing). `None` if none came that is of use.
+    pub async fn prepare_offer_by(
         self: &Rc<Self>,
         id: PartitionId,
-        room: impl Fn(usize) -> usize,
-    ) -> Result<Offering, Error> {
+        briefing: impl Future<Output = Option<Bytes>>,
+    ) -> Option<Offering> {
+        let seen = async { read_root(&self.segments.pool, id).await.map_err(drop) };
+        let (bytes, seen) = try_join(async { briefing.await.ok_or(()) }, seen).await.ok()?;
+        let (recovery, sightings) = Recovery::briefed(&self.segments, id, &bytes, seen).await?;
+        Some(Offering { site: self.clone(), bid: Bid::new(greatest_epoch(&sightings) + 1), recovery })
+    }
+
+    /// The same from the pool.
+    pub async fn prepare_offer(self: &Rc<Self>, id: PartitionId) -> Result<Offering, Error> {
         let (segments, pool) = (&self.segments, &self.segments.pool);
         let asked_at = now();
         let timing = || Timing::late_if(asked_at.elapsed() > UNHURRIED_PRELOAD);
@@ -83,8 +109,6 @@ impl Site {
             if recovery.follow(segments, root).await.is_err() {
                 recovery = Recovery::read_ahead(segments, id, root).await?;
             }
-            let bytes = room(recovery.checkpoint.page_bytes());
-            recovery.checkpoint.load_pages_up_to(segments, bytes, &pacer).await?;
             // What is left to read when the offer is accepted keeps the keys waiting.
             if began.elapsed() > FOLLOWING {
                 _ = recovery.follow(segments, read_root(pool, id).await?.0).await;
@@ -128,6 +152,17 @@ impl Offering {
         deadline: Instant,
         intent: impl Fn() -> I,
     ) -> Result<Rc<Partition>, Error> {
+        self.receive_ringing(deadline, intent, ready(())).await
+    }
+
+    /// The same. `ringing` tells the giver of the offer, and ends once that may have stopped.
+    pub async fn receive_ringing<I: Into<Intent>>(
+        self,
+        deadline: Instant,
+        intent: impl Fn() -> I,
+        ringing: impl Future<Output = ()>,
+    ) -> Result<Rc<Partition>, Error> {
+        let (offered, stopped) = (Bell::default(), Bell::default());
         let Offering { site, bid, mut recovery } = self;
         let (segments, pool, id) = (&*site.segments, &site.segments.pool, recovery.id);
         let (seats, newest_root) = (recovery.root.seats.members(), Cell::new(recovery.root));
@@ -140,9 +175,11 @@ impl Offering {
             let lease = site.leases.hold(member).await?;
             let promise = Promise { bid, lease: Some(lease.id()) };
             let (old, began) = (read_offer(pool, id, &lease).await?, now());
+            offered.ring();
             let offer = write_offer(pool, id, &lease, &old, promise).await?;
             let (offered_at, mut withdrawn_at) = (now(), None);
             loop {
+                select(pin!(stopped.has_rung()), pin!(next_beat(SLOWEST_POLL, Duration::ZERO))).await;
                 let intent = if is_futile() { Intent::Abandon } else { intent().into() };
                 if intent != Intent::Receive && given_at.get().or(withdrawn_at).is_none() {
                     hooks::probe("authority: an offer was withdrawn");
@@ -172,7 +209,10 @@ impl Offering {
                 }
                 let later = |root: &Root| root.rank > newest_root.get().rank;
                 sighting.seat.root.filter(later).inspect(|&root| newest_root.set(root));
-                next_beat(SEAT_POLL, ((offered_at - began) / 2).max(stretch(offered_at + USUAL_WAIT))).await;
+                if let Some(stopped_at) = stopped.rung_at.get() {
+                    let stretched = stretch(offered_at.max(stopped_at) + USUAL_WAIT);
+                    next_beat(SEAT_POLL, ((offered_at - began) / 2).max(stretched)).await;
+                }
             }
         };
         let await_promise = async |member| {
@@ -185,8 +225,14 @@ impl Offering {
                 _ = recovery.follow(segments, newest_root.get()).await;
             }
         };
+        let ring = async {
+            offered.has_rung().await;
+            ringing.await;
+            stopped.ring();
+        };
+        let meanwhile = async { join(keep_up, ring).await.0 };
         let (last_root, given) =
-            select(pin!(gather(pool, id, seats, await_promise)), pin!(keep_up)).await.factor_first().0?;
+            select(pin!(gather(pool, id, seats, await_promise)), pin!(meanwhile)).await.factor_first().0?;
         let catch_up =
             async { hooks::sabotaged("M3.unread") || recovery.follow(segments, last_root).await.is_ok() };
         let (seen_again, has_caught_up) = join(look_again(pool, id, given), catch_up).await;
@@ -201,6 +247,11 @@ impl Offering {
 }
 
 impl Partition {
+    /// An offer is on its way to the seats.
+    pub fn hear_of_offer(&self) {
+        self.bell.ring();
+    }
+
     /// Waits for another worker to offer to receive this partition.
     pub async fn await_offer(&self, deadline: Instant) -> Result<Offer, Error> {
         let pool = &self.segments().pool;
@@ -225,16 +276,17 @@ impl Partition {
     }
 
     async fn await_offer_on(&self, lease: &Lease, deadline: Instant) -> Option<Promise> {
-        let began = now();
         let is_for_next = |offer: &Promise| {
             offer.bid.epoch == self.epoch() + 1 && offer.lease.is_some_and(|other| other != lease.id())
         };
         while !self.is_deposed() && now() < deadline {
+            let rung = self.bell.rung.notified();
             let offer = decode_offer(&read_offer(&self.segments().pool, self.id, lease).await.ok()?, self.id);
             if let Some(offer) = offer.filter(is_for_next) {
                 return Some(offer);
             }
-            next_beat(OFFER_POLL, stretch(began)).await;
+            let period = self.bell.rung_at.get().map_or(SLOWEST_POLL, stretch);
+            select(pin!(rung), pin!(next_beat(OFFER_POLL, period))).await;
         }
         None
     }

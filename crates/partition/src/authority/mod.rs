@@ -4,6 +4,7 @@
 //! - `quorum` reads seats, and chooses the root that they stand for.
 //! - `takeover` and `handover` gather promises on them, and `recovery` rebuilds the partition from that root.
 //! - `following` is a receiver's shorter way, which rests on what its giver promises.
+//! - `briefing` spares it the reading of what the giver has in memory.
 //! - `held` is what the owner then has, and `upkeep` keeps each seat up to date with it.
 //! - `moving` takes a seat to another memory node.
 //! - `suspension` does without a seat whose memory node has stopped, if `hearsay` agrees.
@@ -11,6 +12,7 @@
 //! - `mending` takes the seats for `accept-loss`, when they cannot decide.
 
 mod bridging;
+mod briefing;
 mod following;
 mod handover;
 mod hearsay;
@@ -27,6 +29,7 @@ mod upkeep;
 mod witnesses;
 
 pub(crate) use self::bridging::BRIDGES;
+pub(crate) use self::handover::Bell;
 pub use self::handover::{Intent, Offer, Offering};
 pub(crate) use self::hearsay::Hearsay;
 pub(crate) use self::held::Authority;

@@ -104,10 +104,8 @@ impl Recovery {
 
     pub fn bytes_read(&self) -> usize {
         let in_open_run = self.walks.iter().map(|walk| walk.replay.bytes_read - self.ended.bytes_read);
-        self.checkpoint.directory_bytes()
-            + self.checkpoint.resident_bytes()
-            + self.ended.bytes_read
-            + in_open_run.sum::<usize>()
+        let manifest = if self.ended.was_listed() { 0 } else { self.checkpoint.directory_bytes() };
+        manifest + self.ended.bytes_read + in_open_run.sum::<usize>()
     }
 
     /// The rest of C3, for a worker that has chosen a root: settles its run, and writes a root of the worker's own.
@@ -319,6 +317,7 @@ impl Partition {
             id,
             site: site.clone(),
             authority: Authority::new(site, id, choice, replay.position),
+            bell: Default::default(),
             log: log.into(),
             bridge: Default::default(),
             history,

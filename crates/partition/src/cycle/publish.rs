@@ -223,7 +223,7 @@ impl Partition {
             Rc::ptr_eq(&index.checkpoint, &snapshot.checkpoint),
             "S6: a checkpoint replaces the one that it was made from"
         );
-        let (had, of) = (index.checkpoint.resident_bytes(), index.checkpoint.page_bytes());
+        let (had, of) = (index.checkpoint.room(), index.checkpoint.page_bytes());
         checkpoint.drop_pages_beyond(if had == of { usize::MAX } else { had });
         index.checkpoint = Rc::new(checkpoint);
         index.inherited = Rc::default();

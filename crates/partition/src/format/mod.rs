@@ -1,6 +1,7 @@
 //! The bytes that a partition keeps in the pool. Nothing here does I/O. `docs/internals/partition-format.md` draws them.
 
 pub mod binder;
+pub mod briefing;
 pub mod footer;
 mod gaps;
 pub mod header;

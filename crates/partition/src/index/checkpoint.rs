@@ -31,27 +31,56 @@ pub(crate) struct Checkpoint {
     partition: PartitionId,
     pub manifest: Manifest,
     /// Where the manifest itself is.
-    manifest_parts: Vec<Location>,
-    /// Where each page would start if all were laid end to end, and where the last would end.
-    starts: Vec<u32>,
-    /// The first pages, so laid. Keys are spread evenly over pages, so any are as good as any others.
+    pub manifest_parts: Vec<Location>,
+    page_bytes: usize,
     resident: RefCell<Resident>,
 }
 
 impl Checkpoint {
+    /// `pages` are all of them, laid end to end, or none.
     pub fn new(
         partition: PartitionId,
         manifest: Manifest,
         manifest_parts: Vec<Location>,
-        resident: Vec<u8>,
+        pages: Vec<u8>,
     ) -> Checkpoint {
-        let ends = manifest.pages.iter().scan(0, |end, page| {
-            *end += u32::from(page.length);
-            Some(*end)
-        });
-        let starts: Vec<_> = [0].into_iter().chain(ends).collect();
-        let resident = Resident::new(resident, &starts);
-        Checkpoint { partition, manifest, manifest_parts, starts, resident: resident.into() }
+        let page_bytes = manifest.pages.iter().map(|page| usize::from(page.length)).sum();
+        let present = if pages.is_empty() { 0 } else { manifest.pages.len() };
+        let resident = Resident::new(&manifest.pages, 0..present, pages).into();
+        Checkpoint { partition, manifest, manifest_parts, page_bytes, resident }
+    }
+
+    /// With what [`Self::copy_resident`] gave. `None` if that does not fit the manifest.
+    pub fn with_pages(
+        self,
+        numbers: impl Iterator<Item = usize> + Clone,
+        bytes: &[u8],
+    ) -> Option<Checkpoint> {
+        let (pages, mut rest) = (&self.manifest.pages, bytes);
+        for number in numbers.clone() {
+            let page = pages.get(number)?;
+            Page::new(rest.split_off(..usize::from(page.length))?, page.first_hash)?;
+        }
+        self.resident.replace(rest.is_empty().then(|| Resident::new(pages, numbers, bytes.to_vec()))?);
+        Some(self)
+    }
+
+    /// The numbers and bytes of those pages in memory that fit in `room`.
+    pub fn copy_resident(&self, room: usize) -> (Vec<usize>, Vec<u8>) {
+        let resident = self.resident.borrow();
+        let (mut numbers, mut bytes) = (Vec::new(), Vec::with_capacity(room.min(resident.len())));
+        for (number, page) in self.manifest.pages.iter().enumerate() {
+            if let Some(page) = resident.page(number, page.length).filter(|it| bytes.len() + it.len() <= room)
+            {
+                numbers.push(number);
+                bytes.extend_from_slice(page);
+            }
+        }
+        (numbers, bytes)
+    }
+
+    pub fn is_named_by(&self, root: &Root) -> bool {
+        root.manifest.map_or(self.manifest_parts.is_empty(), |first| self.manifest_parts.contains(&first))
     }
 
     pub async fn load(segments: &Segments, partition: PartitionId, root: &Root) -> Result<Checkpoint, Error> {
@@ -79,7 +108,8 @@ impl Checkpoint {
     pub async fn without_unreadable_pages(mut self, segments: &Segments) -> Result<Checkpoint, Error> {
         let mut readable = Vec::new();
         for (number, &page) in self.manifest.pages.iter().enumerate() {
-            readable.extend(if_readable(self.page_run(segments, number..number + 1).await)?.map(|_| page));
+            readable
+                .extend(if_readable(self.visit(segments, number..number + 1, |_| ()).await)?.map(|()| page));
         }
         self.manifest.pages = readable;
         Ok(Checkpoint::new(self.partition, self.manifest, self.manifest_parts, Vec::new()))
@@ -118,19 +148,23 @@ impl Checkpoint {
         size_of_val(&*self.manifest.table)
             + size_of_val(&*self.manifest.binders)
             + size_of_val(&*self.manifest.pages)
-            + size_of_val(&*self.starts)
     }
 
     pub fn overhead_bytes(&self) -> usize {
-        self.directory_bytes() + self.resident.borrow().rounding_bytes()
+        self.directory_bytes() + self.resident.borrow().overhead_bytes()
     }
 
     pub fn page_bytes(&self) -> usize {
-        self.starts[self.manifest.pages.len()] as usize
+        self.page_bytes
     }
 
     pub fn resident_bytes(&self) -> usize {
         self.resident.borrow().len()
+    }
+
+    /// The most that the pages in memory may take.
+    pub fn room(&self) -> usize {
+        self.resident.borrow().room()
     }
 
     /// The pages that can hold `hash`. There are several only if its entries outgrew one.
@@ -185,7 +219,7 @@ impl Checkpoint {
     #[inline]
     pub fn prefetch_directory(&self, hash: u32) {
         let expected = self.expected_page(hash);
-        prefetch(&self.starts[expected]);
+        self.resident.borrow().prefetch_place(expected);
         self.manifest.pages.get(expected).inspect(|&page| prefetch(page));
     }
 
@@ -193,7 +227,7 @@ impl Checkpoint {
     pub fn prefetch_page(&self, page: usize, hash: u32) -> Option<()> {
         let (pages, resident) = (&self.manifest.pages, self.resident.borrow());
         let hashes = pages[page].first_hash..pages.get(page + 1).map_or(u32::MAX, |next| next.first_hash);
-        Page::prefetch(resident.page(self.span(page..page + 1))?, hashes, hash);
+        Page::prefetch(resident.page(page, pages[page].length)?, hashes, hash);
         Some(())
     }
 
@@ -204,9 +238,9 @@ impl Checkpoint {
 
     #[inline]
     pub fn with_resident<T>(&self, page: usize, action: impl FnOnce(&Page<'_>) -> T) -> Option<T> {
-        let resident = self.resident.borrow();
-        let bytes = resident.page(self.span(page..page + 1))?;
-        Some(action(&Page::new(bytes, self.manifest.pages[page].first_hash)?))
+        let (resident, PageRef { first_hash, length, .. }) =
+            (self.resident.borrow(), self.manifest.pages[page]);
+        Some(action(&Page::new(resident.page(page, length)?, first_hash)?))
     }
 
     /// For a lookup that `began` then.
@@ -228,9 +262,15 @@ impl Checkpoint {
         self.page_location(self.manifest.pages[page])
     }
 
-    /// `record` is what was read where the page lies.
+    /// `record` is what was read where the page lies. S260: the page is kept if there is room.
     pub fn find_in_record(&self, page: usize, hash: u32, record: &[u8]) -> Result<Pointers, Error> {
-        Ok(self.validate(self.manifest.pages[page], record)?.1.find(hash).collect())
+        let (bytes, found) = self.validate(self.manifest.pages[page], record)?;
+        self.resident.borrow_mut().keep(page, bytes);
+        Ok(found.find(hash).collect())
+    }
+
+    pub fn is_resident(&self, page: usize) -> bool {
+        self.resident.borrow().has(page)
     }
 
     /// The entries of these pages, in order.
@@ -250,66 +290,71 @@ impl Checkpoint {
         pages: Range<usize>,
         entries: &mut Vec<Entry>,
     ) -> Result<(), Error> {
-        let (bytes, start) = (self.page_run(segments, pages.clone()).await?, self.span(pages.clone()).start);
-        for page in pages {
-            let span = self.span(page..page + 1);
-            let bytes = &bytes[span.start - start..][..span.len()];
-            let page = Page::new(bytes, self.manifest.pages[page].first_hash).expect("it was validated");
-            page.decode_into(entries);
-        }
-        Ok(())
+        let decode = |page: Page<'_>| page.decode_into(entries);
+        self.visit(segments, pages, decode).await
     }
 
+    /// Pages that do not fit are dropped.
     pub fn drop_pages_beyond(&self, bytes: usize) {
-        let kept = self.starts[self.pages_within(bytes)] as usize;
-        if kept < self.resident_bytes() {
-            self.replace_resident(kept, &[]);
+        self.set_room(bytes.min(self.room()));
+    }
+
+    pub fn set_room(&self, bytes: usize) {
+        self.resident.borrow_mut().set_room(&self.manifest.pages, bytes.min(self.page_bytes));
+    }
+
+    /// Fills the room with pages.
+    pub async fn load_pages(&self, segments: &Segments, pacer: &Pacer<'_>) -> Result<(), Error> {
+        let (pages, mut next) = (&self.manifest.pages, 0);
+        loop {
+            let mut free = self.room() - self.resident_bytes();
+            let fits = |&page: &usize| {
+                free.checked_sub(pages[page].length.into()).inspect(|&left| free = left).is_some()
+            };
+            let missing = (next..pages.len()).filter(|&page| !self.is_resident(page));
+            let missing = Vec::from_iter(missing.take(PAGES_AT_ONCE).take_while(fits));
+            let Some(&first) = missing.first() else { return Ok(()) };
+            next = missing[pacer.take(missing.len(), LOADED_PER_SLICE).await? - 1] + 1;
+            self.visit(segments, first..next, |_| ()).await?;
         }
     }
 
-    pub async fn load_pages_up_to(
+    /// In order, and from memory as far as they are there. Those that are read are kept if there is room.
+    async fn visit(
         &self,
         segments: &Segments,
-        bytes: usize,
-        pacer: &Pacer<'_>,
+        numbers: Range<usize>,
+        mut action: impl FnMut(Page<'_>),
     ) -> Result<(), Error> {
-        let (had, wanted) = (self.resident_bytes(), self.pages_within(bytes));
-        let (mut loaded, mut first) = (Vec::new(), self.pages_within(had));
-        while first < wanted {
-            let end = first + pacer.take(PAGES_AT_ONCE.min(wanted - first), LOADED_PER_SLICE).await?;
-            loaded.extend(self.page_run(segments, first..end).await?);
-            first = end;
+        let pages = &self.manifest.pages;
+        // Those in memory may have been dropped by the time that the others have come.
+        let (mut held, mut missing) = (Vec::new(), Vec::new());
+        for number in numbers.clone() {
+            match self.resident.borrow().page(number, pages[number].length) {
+                Some(bytes) => held.extend_from_slice(bytes),
+                None => missing.push(number),
+            }
         }
-        if self.resident_bytes() == had && !loaded.is_empty() {
-            self.replace_resident(had, &loaded);
+        let locations = Vec::from_iter(missing.iter().map(|&page| self.locate_page(page)));
+        let records = segments.read_many(self.partition, &locations, Lane::Bulk).await?.0;
+        let (mut held, mut read) = (&held[..], missing.into_iter().zip(&records).peekable());
+        for (number, &page) in numbers.clone().zip(&pages[numbers]) {
+            if let Some((_, record)) = read.next_if(|&(missing, _)| missing == number) {
+                let (bytes, page) = self.validate(page, record)?;
+                self.resident.borrow_mut().keep(number, bytes);
+                action(page);
+            } else {
+                let bytes = held.split_off(..usize::from(page.length)).expect("it was copied");
+                action(Page::new(bytes, page.first_hash).expect("it was validated"));
+            }
         }
         Ok(())
-    }
-
-    fn replace_resident(&self, kept: usize, added: &[u8]) {
-        let mut bytes = self.resident.take().into_start(kept, added.len());
-        bytes.extend_from_slice(added);
-        self.resident.replace(Resident::new(bytes, &self.starts));
-    }
-
-    /// The pages laid end to end, from memory as far as they are there.
-    async fn page_run(&self, segments: &Segments, pages: Range<usize>) -> Result<Vec<u8>, Error> {
-        let first_missing = self.pages_within(self.resident_bytes()).clamp(pages.start, pages.end);
-        let mut bytes = Vec::with_capacity(self.span(pages.clone()).len());
-        self.resident.borrow().copy_into(self.span(pages.start..first_missing), &mut bytes);
-        let missing = &self.manifest.pages[first_missing..pages.end];
-        let locations: Vec<_> = missing.iter().map(|&page| self.page_location(page)).collect();
-        for (&page, record) in
-            missing.iter().zip(segments.read_many(self.partition, &locations, Lane::Bulk).await?.0)
-        {
-            bytes.extend_from_slice(self.validate(page, &record)?.0);
-        }
-        Ok(bytes)
     }
 
     fn validate<'a>(&self, page: PageRef, record: &'a [u8]) -> Result<(&'a [u8], Page<'a>), Error> {
         let location = self.page_location(page);
         Record::decode_as(Kind::Page, record, location.place(self.partition))
+            .filter(|(_, bytes)| bytes.len() == usize::from(page.length))
             .and_then(|(_, bytes)| Some((bytes, Page::new(bytes, page.first_hash)?)))
             .ok_or_else(|| Error::damaged_at(self.partition, location, "its index page"))
     }
@@ -317,13 +362,5 @@ impl Checkpoint {
     fn page_location(&self, page: PageRef) -> Location {
         let segment = self.manifest.table[page.slot as usize].segment;
         segment.at(usize::from(page.unit) * UNIT, HEADER_BYTES + usize::from(page.length))
-    }
-
-    fn span(&self, pages: Range<usize>) -> Range<usize> {
-        self.starts[pages.start] as usize..self.starts[pages.end] as usize
-    }
-
-    fn pages_within(&self, bytes: usize) -> usize {
-        self.starts.partition_point(|&start| start as usize <= bytes) - 1
     }
 }

@@ -176,7 +176,7 @@ impl Lookup<'_> {
         let pointers =
             checkpoint.find_in_pool(self.partition.segments(), page, self.hash, self.began).await?;
         if let [pointer] = pointers[..]
-            && let Some(packed) = pointer.pack().filter(|_| is_current())
+            && let Some(packed) = pointer.pack().filter(|_| is_current() && !checkpoint.is_resident(page))
         {
             index.borrow_mut().shortcuts.insert(self.hash, packed);
         }

@@ -95,6 +95,8 @@ pub struct Footprint {
     pub fixed_bytes: usize,
     pub page_bytes: usize,
     pub resident_page_bytes: usize,
+    /// The most that those may take.
+    pub page_room: usize,
     pub shortcut_bytes: usize,
 }
 
@@ -122,18 +124,20 @@ impl Partition {
                 + checkpoint.overhead_bytes(),
             page_bytes: checkpoint.page_bytes(),
             resident_page_bytes: checkpoint.resident_bytes(),
+            page_room: checkpoint.room(),
             shortcut_bytes: shortcuts.bytes(),
         }
     }
 
-    pub fn drop_pages_beyond(&self, bytes: usize) {
-        self.index.borrow().checkpoint.drop_pages_beyond(bytes);
+    /// S260: whatever reads a page keeps it, while they take no more than this.
+    pub fn set_page_room(&self, bytes: usize) {
+        self.index.borrow().checkpoint.set_room(bytes);
     }
 
-    /// Brings pages into memory until they take `bytes`, or all are there.
-    pub async fn load_pages_up_to(&self, bytes: usize) -> Result<(), Error> {
+    /// Brings pages into memory until they fill their room.
+    pub async fn load_pages(&self) -> Result<(), Error> {
         let checkpoint = self.index.borrow().checkpoint.clone();
-        checkpoint.load_pages_up_to(self.segments(), bytes, &self.site.pacer(&|| Timing::InTime)).await
+        checkpoint.load_pages(self.segments(), &self.site.pacer(&|| Timing::InTime)).await
     }
 
     pub fn resize_shortcuts(&self, bytes: usize) {

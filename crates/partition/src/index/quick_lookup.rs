@@ -193,7 +193,8 @@ impl Partition {
         match index.checkpoint.find_in_record(page, hash, record).ok()?[..] {
             [] => Some(settled(None, Served::Missed, 1)),
             [pointer] => {
-                pointer.pack().inspect(|&packed| index.shortcuts.insert(hash, packed));
+                let packed = pointer.pack().filter(|_| !index.checkpoint.is_resident(page));
+                packed.inspect(|&packed| index.shortcuts.insert(hash, packed));
                 Some(self.ask_for(
                     index.checkpoint.locate(pointer),
                     Served::Missed,

@@ -25,7 +25,7 @@ pub use history::{BadCursor, Change, Changed, Changes, ChangesPage, Reading, Sav
 pub(crate) use history::{History, LogCursor, Readership};
 pub(crate) use lone::LoneBatches;
 pub(crate) use remains::Holes;
-pub(crate) use replay::Replay;
+pub(crate) use replay::{Listed, Replay};
 pub(crate) use settle::{Settled, Walk, can_settle, longest, read_open_run, settle};
 
 use self::overlap::Overlap;
@@ -87,7 +87,7 @@ pub(crate) struct LogSegment {
 /// slot is its number in the whole life of the log, which wraps, so slots are compared only by [`Chain::position`].
 #[derive(Clone)]
 pub(crate) struct Chain {
-    first_slot: u32,
+    pub first_slot: u32,
     pub links: VecDeque<LogSegment>,
 }
 
@@ -145,7 +145,7 @@ pub(crate) struct Log {
     /// At the end. It is of no use once its run has been closed.
     cursor: Option<Cursor>,
     /// For the open segment's footer.
-    listings: Vec<Listing>,
+    pub listings: Vec<Listing>,
     /// S10: the open segment has had batches, and none with puts.
     has_only_relief: bool,
     /// Records since the replay point, live or not: what a successor would inherit.

@@ -34,12 +34,24 @@ pub(crate) struct Replay {
     pub chain: Chain,
     /// In the chain's last segment.
     pub position: LogPosition,
+    /// What comes before the place where reading began.
+    listed: Option<Rc<Listed>>,
     /// Each with its segment's slot in the chain.
     listings: Vec<(u32, Listing)>,
     /// In the run that is being read: where reading began, and the end of each batch since.
     pub(super) boundaries: Vec<Boundary>,
     /// Not counting the zeros after the marker, which replies leave out.
     pub bytes_read: usize,
+}
+
+/// C70: the start of a log, as its owner has listed it.
+pub(crate) struct Listed {
+    /// The records that its index led to, in the order of their segments.
+    pub indexed: Vec<(u32, Listing)>,
+    pub open_slot: u32,
+    /// For the footer of that slot's segment.
+    pub open: Vec<Listing>,
+    pub records: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -78,10 +90,22 @@ impl Replay {
             partition,
             chain,
             position: from,
+            listed: None,
             listings: Vec::new(),
             boundaries: vec![boundary],
             bytes_read: 0,
         }
+    }
+
+    /// For reading on from `end`, which is in the last segment of `chain`.
+    pub fn after(partition: PartitionId, chain: Chain, end: LogPosition, listed: Listed) -> Replay {
+        let begun = Replay::new(partition, end, chain.open_slot());
+        Replay { chain, listed: Some(Rc::new(listed)), ..begun }
+    }
+
+    /// Whether it stands where the owner's log ended a moment ago.
+    pub fn was_listed(&self) -> bool {
+        self.listed.is_some()
     }
 
     /// Reads on through all the runs that have been ended. Stops at the start of the last if that is open.
@@ -316,7 +340,8 @@ impl Replay {
 
     /// The records of complete batches.
     pub fn committed(&self) -> Vec<(u32, Listing)> {
-        self.whole_batches(0..self.listings.len())
+        let listed = self.listed.as_ref().map_or(&[][..], |listed| &listed.indexed);
+        [listed, &self.whole_batches(0..self.listings.len())].concat()
     }
 
     /// The same, after one of the boundaries.
@@ -342,12 +367,13 @@ impl Replay {
     }
 
     pub(super) fn records(&self) -> usize {
-        self.listings.len()
+        self.listed.as_ref().map_or(0, |listed| listed.records) + self.listings.len()
     }
 
     /// For the footer of the chain's last segment.
     pub(super) fn open_listings(&self) -> Vec<Listing> {
         let in_open = self.listings.iter().filter(|&&(slot, _)| slot == self.chain.open_slot());
-        in_open.map(|&(_, listing)| listing).collect()
+        let listed = self.listed.iter().filter(|listed| listed.open_slot == self.chain.open_slot());
+        listed.flat_map(|listed| &listed.open).chain(in_open.map(|(_, listing)| listing)).copied().collect()
     }
 }

@@ -63,7 +63,7 @@ impl Walk {
             boot,
             replay: replay.clone(),
             ending: None,
-            is_resumed: false,
+            is_resumed: replay.was_listed(),
             is_restamped: false,
             closed: closed.clone(),
         };

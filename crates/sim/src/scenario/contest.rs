@@ -64,7 +64,7 @@ impl Actor {
             }
             let receive = async {
                 let deadline = now() + world.dice.millis(20..=1000);
-                site.prepare_offer(id, |bytes| bytes).await?.receive(deadline, || true).await
+                site.prepare_offer(id).await?.receive(deadline, || true).await
             };
             let arrived =
                 if world.dice.one_in(3) { receive.await } else { site.take_over(id, u32::MAX).await };

@@ -387,6 +387,7 @@ impl Recipe {
             _ if ["C61", "C62", "C63", "C65", "C66"].iter().any(|family| rule.starts_with(family)) => {
                 Recipe::Drill(Drill::Bridges)
             }
+            _ if rule.starts_with("C70") => Recipe::Drill(Drill::Briefings),
             "M3.root" => Recipe::Drill(Drill::LastRoot),
             "C5.giver" | "M3.unread" | "M12" => Recipe::Drill(Drill::TalkativeGiver),
             "C2.lease" | "C2.trust" | "C4.unasked" | "C6.boot" | "C12.one" | "C12.untrusted" => {

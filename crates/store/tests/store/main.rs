@@ -11,6 +11,7 @@ mod frames;
 mod history;
 mod losses;
 mod marks;
+mod moves;
 mod pages;
 mod patience;
 mod pins;
@@ -132,9 +133,10 @@ fn it_answers_like_a_map_through_takeovers_and_handovers() {
             } else {
                 let next = rig.worker(cell, cache_bytes).await;
                 for partition in 0..rig.partitions {
-                    let patience = Duration::from_secs(20);
+                    let (patience, giver) =
+                        (Duration::from_secs(20), (partition > 0).then_some(&owner.store));
                     let moved = join(
-                        next.store.receive(partition, patience, || true),
+                        next.store.receive_from(giver, partition, patience, || true),
                         owner.store.hand_over(partition, patience),
                     );
                     let (received, given) = moved.await;

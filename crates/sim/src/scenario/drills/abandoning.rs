@@ -31,7 +31,7 @@ pub async fn abandon_at_every_step(owner: Actor) -> Outcome {
             owner.put(&partition, [key], &[round; VALUE_BYTES]).await?;
             rounds_written[key as usize] = round;
         }
-        partition.drop_pages_beyond(0);
+        partition.set_page_room(0);
         // Each attempt goes one step further.
         for steps in 0.. {
             let (asked, checkpoints) = (Cell::new(0), owner.site.counters().checkpoints.get());

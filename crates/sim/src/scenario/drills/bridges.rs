@@ -16,7 +16,7 @@ use super::overlaps::{Request, Session, ask_each, stream};
 use super::puppet::Puppet;
 use super::server::{POLL, Server};
 use super::stalls::steady_the_weather;
-use super::{KEY, LATE, SEGMENT_BYTES};
+use super::{KEY, SEGMENT_BYTES};
 use crate::scenario::cluster::Cluster;
 use crate::scenario::setup::Setup;
 use crate::world::Death;
@@ -61,14 +61,10 @@ pub async fn change_owners_in_a_stall(cluster: &Rc<Cluster>) -> Result<(), Strin
         }
         match dice.below(6) {
             0 => count_a_new_key(&owner, &mut sessions).await?,
-            1 => {
-                let received = heir.order(async |store| store.receive(0, LATE, || true).await);
-                let given = owner.order(async |store| store.hand_over(0, LATE).await);
-                if let (Ok(Ok(_)), _) = join(received, given).await {
-                    std::mem::replace(&mut owner, heir).kill();
-                    ask_each(&owner, &sessions, Access::Read).await?;
-                    continue;
-                }
+            1 if owner.hands_over_to(&heir).await => {
+                std::mem::replace(&mut owner, heir).kill();
+                ask_each(&owner, &sessions, Access::Read).await?;
+                continue;
             }
             2 => stream(cluster, &owner, &sessions, 400).await,
             3 => {

@@ -4,6 +4,7 @@
 mod abandoning;
 mod actor;
 mod bridges;
+mod briefings;
 mod bursts;
 mod careless;
 mod clocks;
@@ -286,6 +287,8 @@ pub enum Drill {
     CarelessClients,
     /// A drill: a gateway follows a node with an old plan, and then most nodes fall silent
     GatewaysSearch,
+    /// A drill: receivers are briefed long before their offers, or by earlier owners
+    Briefings,
 }
 
 impl Drill {
@@ -301,7 +304,7 @@ impl Drill {
                 Some(2)
             }
             NoRoomToSettle | NoRoomAfterACut | ManySmallDeletes | SteadyOverwrites => Some(2),
-            AbandonedCycles | RenewalsInAFullPool => None,
+            AbandonedCycles | RenewalsInAFullPool | Briefings => None,
             NewerSeats | StarvedGateway | UncarriedReads | SlowCallers => None,
             UndeclaredKeys | BlockedClients | Subscribers | ReplacedFunction | NewEvents => None,
             Expiries | ScriptMessages | AbandonedLoad => None,
@@ -369,6 +372,7 @@ impl Drill {
         match self {
             Drill::SlowNodes => slow_nodes::apply(setup),
             Drill::Bridges | Drill::LeftBridge => bridges::apply(setup),
+            Drill::Briefings => briefings::apply(setup),
             Drill::Stalls => stalls::apply(setup),
             Drill::SlowCallers => sharing::apply(setup),
             Drill::Relays | Drill::Followers => relays::apply(setup),
@@ -493,6 +497,7 @@ impl Drill {
             Drill::SharedNames => hidden::share_names(cluster).await,
             Drill::Overlaps => overlaps::fail_with_batches_in_flight(cluster).await,
             Drill::Bridges => bridges::change_owners_in_a_stall(cluster).await,
+            Drill::Briefings => told(briefings::brief_at_any_moment(cluster).await),
             Drill::LeftBridge => told(bridges::leave_one_open(cluster).await),
             Drill::Stalls => stalls::write_through_stalls(cluster).await,
             Drill::Repeats => repeats::send_again(cluster).await,

@@ -71,7 +71,7 @@ pub async fn own_quietly(owner: Actor) -> Outcome {
 pub async fn receive_from_own_takeover(successor: Actor) -> Outcome {
     let site = &successor.site;
     successor.cues.wait("owned").await;
-    let offering = site.prepare_offer(0, |bytes| bytes).await?;
+    let offering = site.prepare_offer(0).await?;
     successor.arm(Step::SendRootSwap, 0, Effect::Delay(LEASE / 4));
     // The steward never drops a takeover, which is the first guard against this.
     timeout(LEASE / 8, site.take_over(0, u32::MAX)).await;

@@ -108,7 +108,7 @@ impl Puppet {
 
     pub fn receive(&self) -> impl Future<Output = Result<(), Error>> + use<> {
         self.order(async |stage| {
-            let offering = stage.actor.site.prepare_offer(0, |bytes| bytes).await?;
+            let offering = stage.actor.site.prepare_offer(0).await?;
             stage.hold(offering.receive(now() + LATE, || true).await)
         })
     }

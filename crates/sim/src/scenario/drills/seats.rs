@@ -107,7 +107,7 @@ pub async fn talkative_giver(cluster: &Rc<Cluster>) -> Outcome {
 async fn lose_a_copy_while_following(cluster: &Rc<Cluster>, giver: &Puppet) -> Outcome {
     let receiver = Puppet::start(cluster).await?;
     let received = receiver.order(async |stage| {
-        let offering = stage.actor.site.prepare_offer(0, |bytes| bytes).await?;
+        let offering = stage.actor.site.prepare_offer(0).await?;
         stage.hold(offering.receive(now() + LATE, || true).await)
     });
     giver.order(async |stage| stage.partition()?.await_offer(now() + LATE).await.map(drop)).await?;
@@ -127,7 +127,7 @@ async fn accept_a_withdrawn_offer(giver: &Puppet, receiver: &Puppet) -> Outcome 
     let intent = Rc::new(Cell::new(Intent::Receive));
     let heeded = intent.clone();
     let received = receiver.order(async move |stage| {
-        let offering = stage.actor.site.prepare_offer(0, |bytes| bytes).await?;
+        let offering = stage.actor.site.prepare_offer(0).await?;
         stage.hold(offering.receive(now() + LATE, || heeded.get()).await)
     });
     let given = giver.order(async move |stage| {
@@ -144,7 +144,7 @@ async fn accept_a_withdrawn_offer(giver: &Puppet, receiver: &Puppet) -> Outcome 
 /// An offer that has lost two of its seats can never be accepted, and must not stand in the way of the next.
 async fn offer_on_one_seat(cluster: &Rc<Cluster>) -> Outcome {
     let withdrawn = Puppet::start(cluster).await?.order(async |stage| {
-        let offering = stage.actor.site.prepare_offer(0, |bytes| bytes).await?;
+        let offering = stage.actor.site.prepare_offer(0).await?;
         _ = offering.receive(now() + 10 * LATE, || true).await;
         Ok(())
     });

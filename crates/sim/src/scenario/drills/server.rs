@@ -4,11 +4,12 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, join};
 use tenure_host::{sleep, spawn};
-use tenure_pool::Leases;
-use tenure_store::{Operation, Options, Store};
+use tenure_pool::{Leases, PartitionId};
+use tenure_store::{Giver, Operation, Options, PageRoom, Store};
 
 use super::LATE;
 use crate::scenario::cluster::Cluster;
@@ -22,6 +23,20 @@ pub struct Server<O> {
     cluster: Rc<Cluster>,
     pub process: Rc<Process>,
     orders: Rc<RefCell<Vec<Order<O>>>>,
+}
+
+impl<O: Operation> Giver for Server<O> {
+    async fn briefing(&self, id: PartitionId, room: PageRoom) -> Option<Bytes> {
+        self.order(async move |store| store.briefing(id, room)).await.ok()?.map(Bytes::from)
+    }
+
+    fn lateness(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    async fn tell_of_offer(&self, id: PartitionId) {
+        _ = self.order(async move |store| store.hear_of_offer(id).await).await;
+    }
 }
 
 impl<O: Operation> Server<O> {
@@ -57,15 +72,24 @@ impl<O: Operation> Server<O> {
     pub async fn succeed(&self) -> Result<Server<O>, String> {
         if self.cluster.world.dice.one_in(2) {
             let receiver = Server::start(&self.cluster);
-            let received = receiver.order(async |store| store.receive(0, LATE, || true).await);
-            let given = self.order(async |store| store.hand_over(0, LATE).await);
-            if let (Ok(Ok(_)), _) = join(received, given).await {
+            if self.hands_over_to(&receiver).await {
                 return Ok(receiver);
             }
             receiver.kill();
         }
         self.kill();
         Server::heir(&self.cluster).await
+    }
+
+    /// Most receivers have a line to their giver.
+    pub async fn hands_over_to(&self, receiver: &Server<O>) -> bool {
+        let Server { cluster, process, orders } = self;
+        let giver = Server { cluster: cluster.clone(), process: process.clone(), orders: orders.clone() };
+        let giver = (!cluster.world.dice.one_in(4)).then_some(giver);
+        let received =
+            receiver.order(async move |store| store.receive_from(giver.as_ref(), 0, LATE, || true).await);
+        let given = self.order(async |store| store.hand_over(0, LATE).await);
+        matches!(join(received, given).await, (Ok(Ok(_)), _))
     }
 
     /// Orders begin in the order that they are given, and go on if they are not waited for.

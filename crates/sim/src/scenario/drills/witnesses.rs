@@ -27,7 +27,7 @@ pub async fn give_after_a_rollback(giver: Actor) -> Outcome {
 pub async fn receive_a_short_log(receiver: Actor) -> Outcome {
     receiver.cues.wait("rolled back").await;
     let read = async || {
-        let offering = receiver.site.prepare_offer(0, |bytes| bytes).await?;
+        let offering = receiver.site.prepare_offer(0).await?;
         receiver.get(&*offering.receive(now() + LATE, || true).await?, KEY).await
     };
     // The memory node takes a moment to start.

@@ -104,7 +104,7 @@ impl Holder for Shelf {
 
     async fn receive(&self, id: u16, patience: Duration, intent: impl Fn() -> Intent) -> Result<u64, Error> {
         sleep_until(self.receives_from.get()).await;
-        let offering = self.site.prepare_offer(id, |bytes| bytes).await?;
+        let offering = self.site.prepare_offer(id).await?;
         let bytes = offering.bytes_read() as u64;
         let partition = offering.receive(now() + patience, intent).await?;
         self.held.borrow_mut().insert(id, (partition, now()));
