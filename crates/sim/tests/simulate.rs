@@ -239,6 +239,7 @@ const SABOTAGES: &[&str] = &[
     "C70.between",
     "C70.open",
     "C70.stale",
+    "C73",
     "C26",
     "C26.alias",
     "C26.history",

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::try_join;
+use futures_util::future::{try_join, try_join3};
 use tenure_cache::Shortcuts;
 use tenure_host::{hooks, timeout};
 use tenure_pool::{Health, Lane, MemberId, PartitionId, Pool};
@@ -18,7 +18,7 @@ use crate::format::seat::Bid;
 use crate::index::{Checkpoint, Index, Inherited, Tail};
 use crate::log::{
     History, Log, LoneBatches, Replay, Settled, Walk, Write, bridged_writes, can_settle, lay_over, longest,
-    read_open_run, settle,
+    read_open_run, settle, skim_open_run,
 };
 use crate::segments::Segments;
 use crate::space::Purpose;
@@ -82,19 +82,43 @@ impl Site {
 
 impl Recovery {
     pub async fn begin(segments: &Segments, id: PartitionId, root: Root) -> Result<Recovery, Error> {
-        let checkpoint = Checkpoint::load(segments, id, &root).await?;
-        let mut ended = Replay::new(id, root.replay, checkpoint.manifest.clock);
-        ended.read_ended_runs(segments, &root).await?;
-        Ok(Recovery { id, root, checkpoint, ended, walks: Vec::new() })
+        Recovery::read(segments, id, root, async |_| Ok(Vec::new())).await
     }
 
     /// Reads to the log's end, and changes nothing.
     pub async fn read_ahead(segments: &Segments, id: PartitionId, root: Root) -> Result<Recovery, Error> {
-        let mut recovery = Recovery::begin(segments, id, root).await?;
-        if root.run.end.is_none() {
-            recovery.walks = read_open_run(segments, Walk::begin(&recovery.ended, &root.run)).await?;
-        }
-        Ok(recovery)
+        Recovery::read(segments, id, root, async |walks| read_open_run(segments, walks).await).await
+    }
+
+    /// The same, and only for [`Recovery::finish`].
+    pub(super) async fn skim(segments: &Segments, id: PartitionId, root: Root) -> Result<Recovery, Error> {
+        Recovery::read(segments, id, root, async |walks| skim_open_run(segments, id, &root.run, walks).await)
+            .await
+    }
+
+    /// C72: the root names the manifest, the replay point and the last run, so all three are read at once.
+    async fn read(
+        segments: &Segments,
+        id: PartitionId,
+        root: Root,
+        read_open_run: impl AsyncFnOnce(Vec<Walk>) -> Result<Vec<Walk>, Error>,
+    ) -> Result<Recovery, Error> {
+        let mut log = Replay::new(id, root.replay, 0);
+        let is_only_run = root.run.start.generation == root.replay.run;
+        let last_run = if is_only_run { log.clone() } else { Replay::of_run(id, root.run.start) };
+        let walking = async {
+            match root.run.end {
+                None => read_open_run(Walk::begin(&last_run, &root.run)).await,
+                Some(_) => Ok(Vec::new()),
+            }
+        };
+        let (checkpoint, (), mut walks) =
+            try_join3(Checkpoint::load(segments, id, &root), log.read_ended_runs(segments, &root), walking)
+                .await?;
+        let mut ended = Replay::new(id, root.replay, checkpoint.manifest.clock);
+        ended.extend(log);
+        Walk::put_behind(&mut walks, &ended);
+        Ok(Recovery { id, root, checkpoint, ended, walks })
     }
 
     /// As far as any copy has been read.

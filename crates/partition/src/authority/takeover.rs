@@ -40,7 +40,7 @@ impl Site {
         let taking =
             async { look_again(pool, id, gather(pool, id, root.seats.members(), promise).await?.1).await };
         // The log is a chain, so reading it takes a round trip a segment. As in a handover, it is read ahead.
-        let preload = Recovery::read_ahead(segments, id, root).map(|loaded| Ok(loaded.ok()));
+        let preload = Recovery::skim(segments, id, root).map(|loaded| Ok(loaded.ok()));
         let ((root, held), loaded) = try_join(taking, preload).await?;
         let partition = Recovery::finish(loaded, self, id, (bid, root, held), true).await?;
         partition.check_witnesses(true).await?;

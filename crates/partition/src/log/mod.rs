@@ -26,7 +26,7 @@ pub(crate) use history::{History, LogCursor, Readership};
 pub(crate) use lone::LoneBatches;
 pub(crate) use remains::Holes;
 pub(crate) use replay::{Listed, Replay};
-pub(crate) use settle::{Settled, Walk, can_settle, longest, read_open_run, settle};
+pub(crate) use settle::{Settled, Walk, can_settle, longest, read_open_run, settle, skim_open_run};
 
 use self::overlap::Overlap;
 use crate::format::footer::Listing;

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tenure_host::hooks;
 use tenure_pool::{Lane, MemberId, PartitionId};
 
@@ -23,6 +24,7 @@ use crate::segments::{Checked, Segments};
 /// Holds the footer of a segment of 1 KB records.
 const FOOTER_GUESS: usize = 2048;
 const FOOTERS_AT_ONCE: usize = 256;
+const RUNS_AT_ONCE: usize = 16;
 
 /// The segments of an open run that end in a link on some copy, by their places in the chain.
 pub(super) type Closed = Rc<RefCell<BTreeMap<usize, Segment>>>;
@@ -82,6 +84,12 @@ struct Stretch {
     ending: Ending,
 }
 
+impl LogPosition {
+    fn start_of(run: Segment) -> LogPosition {
+        LogPosition { run: run.generation, segment: run, offset: FIRST_BATCH_AT as u32 }
+    }
+}
+
 impl Replay {
     pub fn new(partition: PartitionId, from: LogPosition, slot: u32) -> Replay {
         let (chain, boundary) =
@@ -108,22 +116,66 @@ impl Replay {
         self.listed.is_some()
     }
 
+    /// For reading a run before what precedes it is known. See [`Self::extend`].
+    pub fn of_run(partition: PartitionId, start: Segment) -> Replay {
+        Replay::new(partition, LogPosition::start_of(start), 0)
+    }
+
     /// Reads on through all the runs that have been ended. Stops at the start of the last if that is open.
+    ///
+    /// C72: each run's opening names the run before, which is read while the next opening is.
     pub async fn read_ended_runs(&mut self, segments: &Segments, root: &Root) -> Result<(), Error> {
-        let (mut runs, present) = (vec![(root.run.start, root.run.end)], self.position.run);
-        while let Some(&(start, _)) = runs.last().filter(|(start, _)| start.generation != present) {
-            let opening = self.read_opening(segments, start).await?;
-            runs.push((opening.previous_start, Some(opening.previous_end)));
-        }
-        for (start, end) in runs.into_iter().rev() {
-            if start.generation != present {
+        let (so_far, present) = (&*self, self.position.run);
+        let run_before = async |start: Segment| {
+            if start.generation == present {
+                return Ok(None);
+            }
+            let Opening { previous_start, previous_end } = so_far.read_opening(segments, start).await?;
+            Ok(Some(((previous_start, Some(previous_end)), previous_start)))
+        };
+        let runs = stream::iter([Ok((root.run.start, root.run.end))]);
+        let read = async |(start, end): (Segment, Option<LogPosition>)| {
+            let is_present = start.generation == present;
+            let mut run = if is_present { so_far.clone() } else { Replay::of_run(so_far.partition, start) };
+            // A log that has never had a run starts nowhere.
+            let outcome = match end.filter(|_| is_present || start != Segment::NONE) {
+                Some(end) => run.read_until(segments, end).await,
+                None => Ok(()),
+            };
+            Ok::<_, Error>((start, run, outcome))
+        };
+        let runs = runs.chain(stream::try_unfold(root.run.start, run_before));
+        let runs: Vec<_> = runs.map_ok(read).try_buffered(RUNS_AT_ONCE).try_collect().await?;
+        for (start, run, outcome) in runs.into_iter().rev() {
+            if start.generation == present {
+                *self = run;
+            } else {
                 self.enter_run(start);
+                self.extend(run);
             }
-            if let Some(end) = end {
-                self.read_until(segments, end).await?;
-            }
+            outcome?;
         }
         Ok(())
+    }
+
+    /// `later` was read from where this stands, with no batch of this run behind it.
+    pub fn extend(&mut self, later: Replay) {
+        let (shift, earlier) =
+            (self.chain.open_slot().wrapping_sub(later.chain.first_slot), self.listings.len());
+        let last = self.chain.links.pop_back().expect("a chain has an open segment");
+        assert!(
+            self.boundaries.len() == 1 && last.segment == later.chain.links[0].segment,
+            "C72: the stretches of a log meet"
+        );
+        self.chain.links.extend(later.chain.links);
+        self.listings.extend(later.listings.iter().map(|&(slot, it)| (slot.wrapping_add(shift), it)));
+        let shifted = |Boundary { slot, offset, listings }| Boundary {
+            slot: slot.wrapping_add(shift),
+            offset,
+            listings: earlier + listings,
+        };
+        self.boundaries = later.boundaries.into_iter().map(shifted).collect();
+        (self.position, self.bytes_read) = (later.position, self.bytes_read + later.bytes_read);
     }
 
     pub(super) async fn read_opening(&self, segments: &Segments, start: Segment) -> Result<Opening, Error> {
@@ -139,7 +191,7 @@ impl Replay {
     pub fn enter_run(&mut self, start: Segment) {
         self.chain.open().run_end = Some(self.position.offset);
         self.chain.push(start);
-        self.position = LogPosition { run: start.generation, segment: start, offset: FIRST_BATCH_AT as u32 };
+        self.position = LogPosition::start_of(start);
         self.boundaries = vec![self.boundary()];
     }
 

@@ -38,6 +38,8 @@ pub(crate) struct Walk {
     ending: Option<Ending>,
     /// It has been read to its end before.
     is_resumed: bool,
+    /// C73: it was not read, and is taken to be like the other copy.
+    is_guessed: bool,
     pub is_restamped: bool,
     /// Shared with the walk of the other copy.
     closed: Closed,
@@ -64,10 +66,25 @@ impl Walk {
             replay: replay.clone(),
             ending: None,
             is_resumed: replay.was_listed(),
+            is_guessed: false,
             is_restamped: false,
             closed: closed.clone(),
         };
         run.start.members().into_iter().zip(run.boots).map(walk).collect()
+    }
+
+    /// For walks that began where `ended` stands.
+    pub fn put_behind(walks: &mut [Walk], ended: &Replay) {
+        if let Some(Walk { closed, .. }) = walks.first() {
+            let shift = ended.chain.links.len() - 1;
+            closed.replace(
+                closed.take().into_iter().map(|(place, segment)| (place + shift, segment)).collect(),
+            );
+        }
+        for walk in walks {
+            let later = std::mem::replace(&mut walk.replay, ended.clone());
+            walk.replay.extend(later);
+        }
     }
 
     pub fn marker(&self) -> Option<Marker> {
@@ -98,6 +115,7 @@ impl Walk {
     }
 
     pub async fn read(&mut self, segments: &Segments) -> Result<(), Error> {
+        self.give_up_guess();
         self.ending = None;
         self.ending = Some(match segments.pool.is_lost(self.member) {
             // C13: a lost copy counts as untrusted, read and empty.
@@ -106,6 +124,12 @@ impl Walk {
         });
         self.is_resumed = true;
         Ok(())
+    }
+
+    fn give_up_guess(&mut self) {
+        if std::mem::take(&mut self.is_guessed) {
+            (self.replay, self.ending) = (self.saved(), None);
+        }
     }
 
     /// Where appends would go on, if this copy is trusted and was read to a marker with nothing after it.
@@ -150,6 +174,7 @@ impl Walk {
                 }
                 if link.cas(address, bytes.len() as u32, bytes, encoded.clone().freeze()).await == Ok(true) {
                     (self.ending, self.is_restamped) = (Some(Ending::Marker(new, encoded.to_vec())), true);
+                    self.is_guessed = false;
                     return Ok(());
                 }
                 hooks::probe("settle: the log grew before it was fenced");
@@ -237,6 +262,32 @@ pub(crate) async fn read_open_run(segments: &Segments, walks: Vec<Walk>) -> Resu
         true => Ok(walks),
         false => Err(failure.unwrap_or_else(|| longest(walks).replay.broken_off())),
     }
+}
+
+/// C73: as [`read_open_run`], for an heir that is about to [settle] it. If the better copy is trusted, the other is not read: it has
+/// all that was saved, and its fence succeeds only on the same marker, which shows that it has the rest.
+pub(crate) async fn skim_open_run(
+    segments: &Segments,
+    partition: PartitionId,
+    run: &Run,
+    mut walks: Vec<Walk>,
+) -> Result<Vec<Walk>, Error> {
+    let (members, best) = (run.start.members(), segments.by_preference(partition, run.start).0.member);
+    walks.sort_by_key(|walk| walk.member != best);
+    if let [first, second] = &mut walks[..] {
+        let straggler = segments.pool.straggler(&members, |member| member == best);
+        select(pin!(straggler), pin!(first.read(segments))).await;
+        if first.cursor(segments, run).is_some() {
+            hooks::probe("replay: an heir read only one copy");
+            *second = Walk { member: second.member, boot: second.boot, is_guessed: true, ..first.clone() };
+            // A batch that spans segments is a CAS in each, so its marker says nothing of the earlier ones.
+            if first.saved().position.segment != first.replay.position.segment && !hooks::sabotaged("C73") {
+                second.give_up_guess();
+            }
+            return Ok(walks);
+        }
+    }
+    read_open_run(segments, walks).await
 }
 
 /// Whether a new owner could settle the run from the copies that these walks have read.

@@ -388,6 +388,7 @@ impl Recipe {
                 Recipe::Drill(Drill::Bridges)
             }
             _ if rule.starts_with("C70") => Recipe::Drill(Drill::Briefings),
+            "C73" => Recipe::Drill(Drill::HalfABatch),
             "M3.root" => Recipe::Drill(Drill::LastRoot),
             "C5.giver" | "M3.unread" | "M12" => Recipe::Drill(Drill::TalkativeGiver),
             "C2.lease" | "C2.trust" | "C4.unasked" | "C6.boot" | "C12.one" | "C12.untrusted" => {

@@ -289,6 +289,8 @@ pub enum Drill {
     GatewaysSearch,
     /// A drill: receivers are briefed long before their offers, or by earlier owners
     Briefings,
+    /// A drill: one copy has only the last part of a batch, and later the other dies
+    HalfABatch,
 }
 
 impl Drill {
@@ -310,7 +312,7 @@ impl Drill {
             Expiries | ScriptMessages | AbandonedLoad => None,
             ScatteredShrinking | ExpiredField | Feed | LostRight | CarelessClients => None,
             Relays | Followers | Unsubscribing | UnreadFields | RepeatedReading => None,
-            EarlierHeir => Some(2),
+            EarlierHeir | HalfABatch => Some(2),
             History | LateReader => None,
             RepeatingHeir => Some(2),
             Overlaps | Bridges | LeftBridge | Stalls | GatewaysSearch => Some(2),
@@ -498,6 +500,7 @@ impl Drill {
             Drill::Overlaps => overlaps::fail_with_batches_in_flight(cluster).await,
             Drill::Bridges => bridges::change_owners_in_a_stall(cluster).await,
             Drill::Briefings => told(briefings::brief_at_any_moment(cluster).await),
+            Drill::HalfABatch => told(runs::half_a_batch(cluster).await),
             Drill::LeftBridge => told(bridges::leave_one_open(cluster).await),
             Drill::Stalls => stalls::write_through_stalls(cluster).await,
             Drill::Repeats => repeats::send_again(cluster).await,

@@ -7,7 +7,7 @@ use tenure_host::sleep;
 use tenure_partition::{Error, survey};
 use tenure_pool::{Health, MemberId};
 
-use super::actor::Outcome;
+use super::actor::{BULKY_VALUE, Outcome};
 use super::puppet::Puppet;
 use super::seats::read_afresh;
 use crate::scenario::bad_node::Ailment;
@@ -123,6 +123,20 @@ pub async fn refused_by_one(cluster: &Rc<Cluster>) -> Outcome {
     second.cut_from(&[1]);
     second.take_over().await?;
     Ok(second.read().await?)
+}
+
+/// C73: an heir fences the second copy and dies. Of a batch that spans segments, that copy then takes only the part with the marker.
+pub async fn half_a_batch(cluster: &Rc<Cluster>) -> Outcome {
+    let (owner, first) = (Puppet::owner(cluster).await?, Puppet::start(cluster).await?);
+    first.cut_from(&[0]);
+    first.die_at("settle: cut by one trusted copy");
+    drop(first.take_over());
+    cluster.world.until_sprung().await;
+    _ = owner.order(async |stage| stage.actor.put(&stage.partition()?, 1..6, &BULKY_VALUE).await).await;
+    let second = Puppet::owner(cluster).await?;
+    second.kill();
+    cluster.afflict(&cluster.memory_nodes()[0], Ailment::Dead(Death::Kill));
+    read_afresh(cluster, &[&owner]).await
 }
 
 /// C13: the log moves to a member that the last check did not cover, and that one loses a write before the next check.
