@@ -12,9 +12,12 @@ use crate::member::Member;
 use crate::placement::History;
 use crate::pool::WeakPool;
 use crate::records::{ENTRY_BYTES, Entry, Stage};
-use crate::{MemberId, Pool};
+use crate::{MemberId, Pool, STAMP_BYTES};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
+/// Numbers are given out in order, so a directory ends where half this many entries in a row are vacant. Reading all would cost
+/// each joining process 128 KiB for each address that it is given.
+const SPARE_ENTRIES: u32 = 16;
 const LOOK_UP_PATIENCE: Duration = Duration::from_millis(500);
 const LEAST_LOOK_UP: Duration = Duration::from_millis(10);
 
@@ -62,7 +65,18 @@ impl Pool {
     /// Takes in a member's whole copy of the directory, and its level.
     pub(crate) async fn read_directory(&self, link: &Link) -> Result<(), LinkLost> {
         let words = self.layout().directory();
-        let records = link.read(0, words.at(words.count) as u32).await?;
+        let mut used = u32::from(self.unused_id().0).max(self.layout().ring);
+        // C45: all are learnt from one read.
+        let records = loop {
+            let count = (used + SPARE_ENTRIES).min(words.count);
+            let records = link.read(0, words.at(count) as u32).await?;
+            let is_used = |entry: &[u8]| entry[STAMP_BYTES as usize..].iter().any(|&byte| byte != 0);
+            let last = records[words.address as usize..].chunks(ENTRY_BYTES as usize).rposition(is_used);
+            match last.map_or(0, |last| last as u32 + 1) {
+                found if count < words.count && found + SPARE_ENTRIES / 2 > count => used = 2 * found,
+                _ => break records,
+            }
+        };
         let (superblock, directory) = records.split_at(words.address as usize);
         self.meet_superblock(superblock);
         for (id, record) in (0..).map(MemberId).zip(directory.chunks(ENTRY_BYTES as usize)) {

@@ -2,11 +2,12 @@ use std::time::Duration;
 
 use futures_util::future::join;
 use tenure_host::timeout;
-use tenure_pool::{AdminError, MemberId, Pool, add_member, set_address};
+use tenure_pool::{AdminError, MemberId, Options, Pool, add_member, init, set_address};
 use tenure_verbs::Secrets;
 
 use crate::support::{
-    addresses, copy_disk, eventually, format, initialised, open, replace_disk, run, start, word, write,
+    addresses, copy_disk, eventually, format, initialised, open, options, replace_disk, run, start, word,
+    write,
 };
 
 #[test]
@@ -23,6 +24,19 @@ fn running_workers_learn_of_added_members() {
         assert_eq!(running.segment_count(first), running.segment_count(MemberId(0)));
         let written = write(&running, second).await;
         assert_eq!(word(&open(&added[1..]).await, second).await.unwrap(), written);
+    });
+}
+
+#[test]
+fn a_directory_that_has_outgrown_its_founders_is_read_to_its_end() {
+    run(async {
+        let (nodes, options) = (start(20), Options { member_limit: 256, ..options() });
+        init(&addresses(&nodes[..1]), &Secrets::none(), &options, format).await.unwrap();
+        let admin = open(&nodes[..1]).await;
+        for node in &nodes[1..] {
+            add_member(&admin, node.address(), None, format).await.unwrap();
+        }
+        assert_eq!(open(&nodes[..1]).await.members().len(), nodes.len());
     });
 }
 
