@@ -13,6 +13,7 @@ use std::{fmt, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use tenure_host::hooks;
 
 use crate::bucket::Bucket;
 use crate::format::{Extent, Identity, Pack, append, decode, encode};
@@ -79,6 +80,16 @@ impl Archive {
         Ok(self.bucket.read(IDENTITY, None)? == Some(encode(&self.identity)))
     }
 
+    /// Random, and its own.
+    pub fn id(&self) -> u64 {
+        self.identity.id
+    }
+
+    /// As `INFO` names it.
+    pub fn pool(&self) -> &str {
+        &self.identity.pool
+    }
+
     pub fn partitions(&self) -> u16 {
         self.identity.partitions
     }
@@ -129,7 +140,7 @@ impl Archive {
         self.bucket.read(&name, None)?.map(check).transpose().with_context(|| self.unusable(&name))
     }
 
-    pub(crate) fn commit(&self, number: u64) -> Result<Commit> {
+    pub fn commit(&self, number: u64) -> Result<Commit> {
         self.find_commit(number)?
             .context("it is missing")
             .with_context(|| self.unusable(&name_of(COMMITS, number)))
@@ -139,24 +150,33 @@ impl Archive {
         format!("cannot use {name} of the archive {self}")
     }
 
-    /// Gives `read` those bytes of a pack.
+    /// Gives `read` those bytes of a pack, or all.
     pub(crate) fn read_pack<T>(
         &self,
         (commit, id): (u64, u64),
-        range: Range<u64>,
+        range: Option<Range<u64>>,
         read: impl FnOnce(&[u8]) -> Result<T>,
     ) -> Result<T> {
         let name = name_of_pack(commit, id);
-        let bytes = self.bucket.read(&name, Some(range))?;
+        let bytes = self.bucket.read(&name, range)?;
         bytes.context("it is missing").and_then(|bytes| read(&bytes)).with_context(|| self.unusable(&name))
     }
 
     pub(crate) fn read_extent(&self, pack: (u64, u64), extent: Extent) -> Result<Vec<u8>> {
-        self.read_pack(pack, extent.range(), |bytes| extent.expand(bytes, extent.offset))
+        self.read_pack(pack, Some(extent.range()), |bytes| extent.expand(bytes, extent.offset))
     }
 
     /// Every partition's, as of that commit.
     pub fn places(&self, last: Option<&Commit>) -> Result<Vec<Place>> {
+        self.places_in(last.iter().flat_map(|last| last.whole_at..=last.number).collect())
+    }
+
+    /// The same from no commit that its bases do not need. Each partition's place changed when its base was finished.
+    pub(crate) fn kept_places(&self, last: &Commit) -> Result<Vec<Place>> {
+        self.places_in((last.whole_at.max(last.replay_from)..=last.number).collect())
+    }
+
+    fn places_in(&self, numbers: Vec<u64>) -> Result<Vec<Place>> {
         let unknown = Place { lost_after: Some(Second(0)), ..Place::default() };
         let mut places = vec![unknown; self.identity.partitions.into()];
         let changed_by = |number| {
@@ -164,7 +184,6 @@ impl Archive {
             let Some((pack, extent)) = packs.first().zip(places) else { return Ok(Vec::new()) };
             self.read_extent((number, pack.id), extent)
         };
-        let numbers = Vec::from_iter(last.iter().flat_map(|last| last.whole_at..=last.number));
         for numbers in numbers.chunks(16) {
             for bytes in
                 side_by_side(numbers, |&number| changed_by(number))?.iter().filter(|it| !it.is_empty())
@@ -208,14 +227,16 @@ impl Archive {
         let stored = side_by_side(&sealed.drafts, store)?;
         commit.places = stored.first().and_then(|(_, places)| *places);
         commit.packs = stored.into_iter().map(|(pack, _)| pack).collect();
-        if self.bucket.create(&name_of(COMMITS, commit.number), encode(&commit))? {
+        if hooks::sabotaged("H4") {
+            return self.bucket.write(&name_of(COMMITS, commit.number), encode(&commit)).map(|()| true);
+        } else if self.bucket.create(&name_of(COMMITS, commit.number), encode(&commit))? {
             return Ok(true);
         }
         // It may be our own, from a try whose answer was lost.
         let Some(found) = self.find_commit(commit.number)? else {
             bail!("another write of the commit is under way")
         };
-        Ok(found == commit)
+        Ok(found == commit || hooks::sabotaged("H4.loser"))
     }
 
     /// H9: `stored` must be a commit that is in the archive. It also deletes the packs that no commit named.
@@ -256,7 +277,10 @@ fn name_of_pack(commit: u64, id: u64) -> String {
     format!("{}-{id:016x}", name_of(PACKS, commit))
 }
 
-fn side_by_side<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> Result<R> + Sync) -> Result<Vec<R>> {
+pub(crate) fn side_by_side<T: Sync, R: Send>(
+    items: &[T],
+    work: impl Fn(&T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
     thread::scope(|scope| {
         let threads = Vec::from_iter(items.iter().map(|item| scope.spawn(|| work(item))));
         threads.into_iter().map(|thread| thread.join().expect("no worker panics")).collect()

@@ -172,5 +172,15 @@ fn discreet(error: Error) -> anyhow::Error {
             text = text.replace(&*value, &format!("${name}"));
         }
     }
-    anyhow!(text.replace(char::is_control, " "))
+    anyhow!(StoreFailure(text.replace(char::is_control, " ")))
+}
+
+/// The cause of an error that is the store's, or the network's, and so may pass.
+#[derive(Debug)]
+pub struct StoreFailure(String);
+
+impl fmt::Display for StoreFailure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
 }

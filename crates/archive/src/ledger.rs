@@ -4,6 +4,8 @@
 
 use std::mem;
 
+use tenure_host::hooks;
+
 use crate::format::Base;
 use crate::pack::{Draft, Origin};
 use crate::{Change, Commit, Place, Second};
@@ -116,7 +118,7 @@ impl Ledger {
             &mut self.partitions[usize::from(question.partition)];
         let (was_untimed, coverage) = (place.is_untimed, &mut self.next.coverage);
         let mut reach = |place: &mut Place, second: Second| {
-            if mem::take(&mut place.is_untimed) {
+            if mem::take(&mut place.is_untimed) && !hooks::sabotaged("H6") {
                 coverage.add_hole(place.floor.next(), second);
             }
             place.floor = place.floor.max(second);
@@ -134,7 +136,11 @@ impl Ledger {
         if let Some(told) = told.filter(|_| batches.is_empty() || !place.is_untimed) {
             reach(place, told);
             if let Some(attempt) = attempt.as_mut().filter(|attempt| Some(attempt.id) == question.pinned) {
-                attempt.from.get_or_insert(place.floor.next());
+                attempt.from.get_or_insert(if hooks::sabotaged("H7") {
+                    place.floor
+                } else {
+                    place.floor.next()
+                });
             }
         }
         *has_changed |= place.cursor != cursor || place.is_untimed != was_untimed;
@@ -208,7 +214,9 @@ impl Ledger {
         let Partition { place, has_changed, attempt, .. } = &mut self.partitions[usize::from(partition)];
         let Some(Attempt { id, begun, from: Some(from), is_read: true, .. }) = *attempt else { return };
         let base = Base { id, stretch: place.stretch, begun, from };
-        if let Some(covered) = place.lost_after.take() {
+        if let Some(covered) =
+            place.lost_after.take().filter(|_| place.base.is_none() || !hooks::sabotaged("H8"))
+        {
             let first = if place.base.is_some() { covered.next() } else { Second(0) };
             self.next.coverage.add_hole(first, from.previous());
         }
@@ -224,7 +232,7 @@ impl Ledger {
     /// H9: gives up the seconds before `oldest`, which need no commit before `first`.
     pub fn forget(&mut self, oldest: Second, first: u64) {
         self.next.coverage.add_hole(Second(0), oldest.previous());
-        self.next.first = self.next.first.max(first);
+        self.next.first = self.next.first.max(first + u64::from(hooks::sabotaged("H9")));
     }
 
     /// `None` if there is nothing to say. So an archiver that cannot reach its cluster falls silent, and another takes over.

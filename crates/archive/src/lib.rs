@@ -9,11 +9,13 @@
 //! | `archive` | Finding, reading, appending and deleting commits |
 //! | `ledger` | What the archiver has been told, as the next commit |
 //! | `coverage`, `summary`, `time` | The seconds that can be had back, and how people name one |
-//! | `search`, `sorter` | The state at such a second of the keys that have changed since |
+//! | `search`, `sorter` | The state at such a second of the keys that have changed since, or of all keys at a commit's end |
+//! | `follower` | The batches, gaps and bases of each commit in turn |
 
 mod archive;
 mod bucket;
 mod coverage;
+mod follower;
 mod format;
 mod ledger;
 mod pack;
@@ -26,11 +28,13 @@ mod time;
 mod workers;
 
 pub use archive::{Archive, Source};
+pub use bucket::StoreFailure;
 pub use coverage::Coverage;
+pub use follower::{Follower, Next, Saved, Step, Stored};
 pub use format::{Commit, Place};
 pub use ledger::{Batch, Ledger, Pin, Question, Sealed};
 pub use pack::{Change, Subject, Value};
-pub use search::{Found, Progress, Search};
+pub use search::{Found, Progress, Search, Wanted};
 pub use sorter::Section;
 pub use summary::Summary;
 pub use time::Second;

@@ -64,6 +64,9 @@ pub(crate) struct Group {
     pub partition: u16,
     pub origin: Origin,
     entries: u32,
+    /// In its pack.
+    #[serde(skip)]
+    pub number: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -113,7 +116,7 @@ impl Draft {
             self.seconds = Some((least.min(second), greatest.max(second)));
         }
         let before = self.groups.len();
-        append(&mut self.groups, &Group { partition, origin, entries: changes.len() as u32 });
+        append(&mut self.groups, &Group { partition, origin, entries: changes.len() as u32, number: 0 });
         for Change { subject, value } in changes {
             let held = value.map(|Value { kind, deadline_ms, bytes }| {
                 if self.blocks.last().is_some_and(|last| last.len() + bytes.len() > FULL_BLOCK_BYTES)
@@ -181,8 +184,10 @@ pub(crate) fn walk(
     let rest = &mut { index };
     let (blocks, mut number, mut end) = (take::<Vec<Extent>>(rest)?, 0, 0);
     let block = |number: usize| blocks.get(number).copied().context("an index lacks a block");
+    let mut groups = 0;
     while !rest.is_empty() {
-        let group: Group = take(rest)?;
+        let group = Group { number: groups, ..take(rest)? };
+        groups += 1;
         for _ in 0..group.entries {
             let (subject, held): (Subject<'_>, Option<Held>) = take(rest)?;
             let spot = held.map(|held| {

@@ -5,6 +5,8 @@
 //! 3. Note the suspects' earlier states, and those of all pages. Only indexes have been read so far.
 //! 4. Sort the notes. A subject's state is its last batch before the second, or else its base's (H7).
 //! 5. Fetch those values in the order of their packs, and sort them by partition.
+//!
+//! A search [at a commit's end](Search::at_end_of) is one for a second after all its batches.
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
@@ -16,6 +18,7 @@ use std::{env, iter};
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
+use tenure_host::hooks;
 
 use crate::format::{Base, Pack, append};
 use crate::pack::{Group, Origin, Spot, walk};
@@ -53,6 +56,15 @@ struct Located {
     spot: Spot,
 }
 
+/// Which keys a search at a commit's end is for, of those that match.
+#[derive(Clone, Copy)]
+pub enum Wanted<'a> {
+    /// These are in order.
+    OfPartitions(&'a [u16]),
+    /// Those that have pages, in every partition that is not in a gap.
+    WithPages,
+}
+
 /// A commit, a pack of it, and an entry of that.
 type Position = (u64, u32, u32);
 
@@ -63,7 +75,9 @@ pub struct Search<'a> {
     jobs: u16,
     progress: Progress<'a>,
     commits: RangeInclusive<u64>,
-    bases: Vec<Base>,
+    /// `None` for a partition that is not wanted.
+    bases: Vec<Option<Base>>,
+    suspects_heads: bool,
     /// By partition: changes since the second may be missing.
     has_gap: Vec<bool>,
     notes: Mutex<Sorter>,
@@ -82,19 +96,58 @@ impl<'a> Search<'a> {
         progress: Progress<'a>,
     ) -> Result<Search<'a>> {
         newest.coverage.check(second)?;
-        Ok(Search {
+        Ok(Search::with(archive, newest.first..=newest.number, second, matches, jobs, progress))
+    }
+
+    /// `commit` is [kept](Archive::kept_commit). Only [`Self::finish`] is left to do.
+    pub fn at_end_of(
+        archive: &'a Archive,
+        commit: &Commit,
+        wanted: Wanted<'_>,
+        matches: &'a (dyn Fn(&[u8]) -> bool + Sync),
+        jobs: u16,
+        progress: Progress<'a>,
+    ) -> Result<Search<'a>> {
+        let base = |(partition, place): (u16, Place)| {
+            let base = place.base.filter(|_| place.lost_after.is_none());
+            match wanted {
+                Wanted::WithPages => Ok(base),
+                Wanted::OfPartitions(these) if these.binary_search(&partition).is_err() => Ok(None),
+                _ => {
+                    base.map(Some).with_context(|| format!("partition {partition} has no base in {archive}"))
+                }
+            }
+        };
+        let bases = (0..).zip(archive.kept_places(commit)?).map(base).collect::<Result<Vec<_>>>()?;
+        let begun = bases.iter().flatten().map(|base| base.begun);
+        let first = if hooks::sabotaged("H16") { begun.max() } else { begun.min() }.unwrap_or(commit.number);
+        let suspects_heads = matches!(wanted, Wanted::WithPages);
+        let search = Search::with(archive, first..=commit.number, Second(u32::MAX), matches, jobs, progress);
+        Ok(Search { has_gap: vec![!suspects_heads; bases.len()], bases, suspects_heads, ..search })
+    }
+
+    fn with(
+        archive: &'a Archive,
+        commits: RangeInclusive<u64>,
+        second: Second,
+        matches: &'a (dyn Fn(&[u8]) -> bool + Sync),
+        jobs: u16,
+        progress: Progress<'a>,
+    ) -> Search<'a> {
+        Search {
             archive,
             second,
             matches,
             jobs,
             progress,
-            commits: newest.first..=newest.number,
+            commits,
             bases: Vec::new(),
+            suspects_heads: false,
             has_gap: vec![false; archive.partitions().into()],
             notes: Mutex::default(),
             suspects: Filter::new(),
             later_notes: AtomicU64::new(0),
-        })
+        }
     }
 
     /// Does step 1. `places` are as of `newest`.
@@ -111,12 +164,23 @@ impl<'a> Search<'a> {
             }
             Ok(())
         })?;
-        let bases: Option<Vec<_>> = bases.into_inner().expect("no worker panics").into_iter().collect();
-        self.bases = bases.with_context(|| format!("the archive {archive} is damaged: a base is missing"))?;
+        self.bases = bases.into_inner().expect("no worker panics");
         for ((has_gap, base), now) in self.has_gap.iter_mut().zip(&self.bases).zip(places) {
-            *has_gap |= base.stretch != now.stretch;
+            let base =
+                base.with_context(|| format!("the archive {archive} is damaged: a base is missing"))?;
+            *has_gap |= base.stretch != now.stretch && !hooks::sabotaged("H10");
         }
         Ok(())
+    }
+
+    /// About how much of the archive it has to go through, as that is stored.
+    pub fn stored_bytes(&self) -> Result<u64> {
+        let bytes = AtomicU64::new(0);
+        self.each_commit("Reading the list of changes", |commit| {
+            bytes.fetch_add(commit.packs.iter().map(|pack| pack.index.range().end).sum(), Relaxed);
+            Ok(())
+        })?;
+        Ok(bytes.into_inner())
     }
 
     /// If so, the caller must name all its present keys.
@@ -201,8 +265,7 @@ impl<'a> Search<'a> {
         let first = self.archive.newest()?.map(|newest| newest.first);
         ensure!(
             first.is_some_and(|first| first <= *self.commits.start()),
-            "{} has become older than the archive keeps; raise the archiver's --keep",
-            self.second
+            "what was being read has become older than the archive keeps; raise the archiver's --keep"
         );
         let mut values = sorted(values)?;
         while let Some(record) = values.next_with(&[])? {
@@ -218,18 +281,26 @@ impl<'a> Search<'a> {
     }
 
     fn note_archive(&self) -> Result<()> {
-        let reaches = |pack: &Pack| pack.seconds.is_some_and(|(_, greatest)| greatest >= self.second);
+        let reaches = |pack: &Pack| {
+            self.suspects_heads || pack.seconds.is_some_and(|(_, greatest)| greatest >= self.second)
+        };
         self.each_entry("Finding the changed keys", reaches, |group, subject, located, position| {
             match (group.origin, subject) {
                 (Origin::Batch { second, .. }, Subject::Key(key)) if second >= self.second => {
                     self.note_since(group.partition, key, located.is_none(), position)
+                }
+                (_, Subject::Key(key))
+                    if self.suspects_heads && located.is_some_and(|it| it.spot.held.collection.is_some()) =>
+                {
+                    self.suspects.insert(key);
+                    Ok(())
                 }
                 _ => Ok(()),
             }
         })?;
         let precedes = |pack: &Pack| pack.seconds.is_none_or(|(least, _)| least < self.second);
         self.each_entry("Finding their earlier values", precedes, |group, subject, located, position| {
-            let base = self.bases[usize::from(group.partition)];
+            let Some(base) = self.bases[usize::from(group.partition)] else { return Ok(()) };
             let note = match (group.origin, located) {
                 (Origin::Portion { base: id }, Some(located)) if id == base.id => Note::InBase(located),
                 (Origin::Batch { stretch, second, .. }, _)
@@ -271,6 +342,10 @@ impl<'a> Search<'a> {
             let has_gap = self.has_gap(partition);
             // A partition's keys sort before its pages.
             let collection = match subject {
+                Subject::Key(_) if self.suspects_heads => {
+                    let Some(collection) = then.and_then(|it| it.spot.held.collection) else { continue };
+                    Some(collection)
+                }
                 Subject::Key(_) if has_gap || is_absent.is_some() => {
                     then.and_then(|it| it.spot.held.collection)
                 }
@@ -315,7 +390,7 @@ impl<'a> Search<'a> {
             let block = |(located, _): &(Located, Vec<u8>)| located.spot.block;
             for near in wants.chunk_by(|one, next| block(next).offset < block(one).range().end + NEAR_BYTES) {
                 let range = block(&near[0]).offset..block(&near[near.len() - 1]).range().end;
-                self.archive.read_pack(near[0].0.pack, range.clone(), |bytes| {
+                self.archive.read_pack(near[0].0.pack, Some(range.clone()), |bytes| {
                     for same in near.chunk_by(|one, next| block(one) == block(next)) {
                         let plain = block(&same[0]).expand(bytes, range.start)?;
                         for (Located { spot, .. }, head) in same {

@@ -1,7 +1,6 @@
 //! An archive as `tenure status` and the metrics show it.
 
 use std::fmt;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use serde::Serialize;
@@ -25,10 +24,7 @@ pub struct Summary {
 impl Summary {
     pub fn of(newest: &Commit) -> Summary {
         let covered = Vec::from_iter(newest.coverage.spans().into_iter().map(|span| span.into_inner()));
-        let now = Second::of_ms(
-            SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
-        );
-        let lag_seconds = covered.last().map(|(_, last)| now.0.saturating_sub(last.0));
+        let lag_seconds = covered.last().map(|(_, last)| Second::now().0.saturating_sub(last.0));
         Summary { lag_seconds, covered, gaps: newest.all_gaps, keep_seconds: newest.keep_seconds }
     }
 

@@ -2,16 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 
 use anyhow::Result;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
+use tenure_host::hooks::{self, Observer};
 
 use super::*;
 
 const PARTITIONS: u16 = 3;
+const SEEDS: u64 = 40;
 const KEYS: u8 = 6;
 const KEEP_SECONDS: u64 = 25;
 
@@ -36,6 +40,11 @@ struct Written {
     changes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
 }
 
+fn state_after<'a>(batches: impl Iterator<Item = &'a Written>) -> State {
+    let last = BTreeMap::from_iter(batches.flat_map(|it| &it.changes));
+    last.into_iter().filter_map(|(key, value)| Some((key.clone(), value.clone()?))).collect()
+}
+
 /// Logs whose cursors are lengths.
 struct Cluster {
     now: Second,
@@ -46,16 +55,7 @@ struct Cluster {
 
 impl Cluster {
     fn state(&self, before: Second) -> State {
-        let mut state = State::new();
-        for (key, value) in
-            self.logs.iter().flatten().filter(|it| it.second < before).flat_map(|it| &it.changes)
-        {
-            match value {
-                Some(value) => state.insert(key.clone(), value.clone()),
-                None => state.remove(key),
-            };
-        }
-        state
+        state_after(self.logs.iter().flatten().filter(|it| it.second < before))
     }
 
     fn write(&mut self, dice: &mut StdRng, partition: u16, is_timed: bool) {
@@ -149,6 +149,79 @@ impl Archiver {
     }
 }
 
+/// Follows the archive, checks each copy and batch against the logs, and is often started again.
+struct Consumer<'a> {
+    archive: &'a Archive,
+    follower: Follower<'a>,
+    last: u64,
+    /// By partition: how much of its log it has, unless that is in a gap.
+    copies: Vec<Option<usize>>,
+}
+
+impl<'a> Consumer<'a> {
+    fn start(archive: &'a Archive, cluster: &Cluster) -> Option<Consumer<'a>> {
+        let last = archive.newest().unwrap().filter(Commit::is_begun)?;
+        let (follower, copies) = (Follower::after(archive, &last).unwrap(), vec![None; PARTITIONS.into()]);
+        let whole = Vec::from_iter((0..PARTITIONS).filter(|it| !follower.lacking().contains(it)));
+        let mut consumer = Consumer { archive, follower, last: last.number, copies };
+        consumer.copy(cluster, &last, &whole);
+        Some(consumer)
+    }
+
+    fn copy(&mut self, cluster: &Cluster, commit: &Commit, partitions: &[u16]) {
+        let (mut keys, wanted) = (State::new(), Wanted::OfPartitions(partitions));
+        let search = Search::at_end_of(self.archive, commit, wanted, &|_| true, 2, &|_, _, _| ()).unwrap();
+        let visit = |Found { change: Change { subject, value }, .. }: Found<'_>| {
+            let Subject::Key(key) = subject else { panic!("there are no pages") };
+            keys.extend(value.map(|value| (key.into(), value.bytes.into())));
+            Ok(())
+        };
+        search.finish(visit).unwrap();
+        let places = self.archive.kept_places(commit).unwrap();
+        for partition in partitions.iter().map(|&it| usize::from(it)) {
+            let length = usize::from_le_bytes(places[partition].cursor[..].try_into().unwrap());
+            let own = State::from_iter(keys.extract_if(.., |key, _| usize::from(key[0]) == partition));
+            assert!(own == state_after(cluster.logs[partition][..length].iter()), "H16");
+            self.copies[partition] = Some(length);
+        }
+        assert!(keys.is_empty());
+    }
+
+    /// False if it has expired.
+    fn step(&mut self, cluster: &Cluster, is_restarted: bool) -> bool {
+        if is_restarted {
+            let Some(last) = self.archive.kept_commit(self.last).unwrap() else { return false };
+            self.follower = Follower::after(self.archive, &last).unwrap();
+        }
+        let Step { commit, batches, gaps, whole_again } = match self.follower.advance().unwrap() {
+            Next::Step(step) => step,
+            Next::NotYet => return true,
+            Next::Expired => return false,
+        };
+        let bound = commit.written_before(&self.archive.newest().unwrap().unwrap());
+        for Saved { partition, keys, .. } in batches.into_iter().filter(|batch| batch.is_based) {
+            let length = self.copies[usize::from(partition)].as_mut().expect("H16: it has a base");
+            let written = &cluster.logs[usize::from(partition)][*length];
+            let changes =
+                keys.into_iter().map(|(key, stored)| (key.into(), stored.map(|it| it.bytes.into())));
+            assert!(BTreeMap::from_iter(changes) == written.changes, "a batch is missing, or came twice");
+            assert!(bound.is_none_or(|bound| written.second < bound), "H19");
+            *length += 1;
+        }
+        gaps.iter().for_each(|&(partition, _)| self.copies[usize::from(partition)] = None);
+        self.last = commit.number;
+        if self.archive.kept_commit(commit.number).unwrap().is_none() {
+            return false;
+        }
+        self.copy(cluster, &commit, &whole_again);
+        for (copy, place) in self.copies.iter().zip(self.archive.kept_places(&commit).unwrap()) {
+            let length = place.cursor.try_into().ok().filter(|_| place.lost_after.is_none());
+            assert_eq!(*copy, length.map(usize::from_le_bytes));
+        }
+        true
+    }
+}
+
 /// What a rewind would make of `state`. `tell` names the changes that the archive lacks.
 fn rewind(
     archive: &Archive,
@@ -210,7 +283,14 @@ fn live(folder: &Path, seed: u64, steps: usize, has_faults: bool) -> (Cluster, A
     let mut cluster = Cluster { now: Second(1_800_000_000), logs, freed: vec![0; PARTITIONS.into()] };
     let (dice, mut archivers) =
         (&mut StdRng::seed_from_u64(seed), [(); 2].map(|()| Archiver::start(&archive)));
+    // With dice of its own, so that it changes no seed's history.
+    let (mut consumer, mut own_dice) = (None::<Consumer<'_>>, StdRng::seed_from_u64(!seed));
     for step in 0..steps {
+        if own_dice.random_ratio(1, if step / 1200 % 2 == 0 { 12 } else { 300 })
+            && !consumer.as_mut().is_some_and(|it| it.step(&cluster, own_dice.random_ratio(1, 4)))
+        {
+            consumer = Consumer::start(&archive, &cluster);
+        }
         let partition = dice.random_range(0..PARTITIONS);
         let is_rival = dice.random_ratio(1, 6) && step / 400 % 2 == 1;
         let archiver = &mut archivers[usize::from(is_rival)];
@@ -249,13 +329,19 @@ fn folder() -> TempDir {
     TempDir::new_in("/dev/shm").unwrap()
 }
 
+fn live_and_check(seed: u64) -> (TempDir, Archive, usize) {
+    let folder = folder();
+    let (cluster, archive) = live(folder.path(), seed, 600 + 60 * seed as usize, true);
+    let covered = check(&cluster, &archive, seed);
+    (folder, archive, covered)
+}
+
 #[test]
 fn every_covered_second_comes_back_exactly() {
     let (mut covered, mut gaps, mut holes, mut shortened) = (0, 0, 0, 0);
-    for seed in 0..40 {
-        let folder = folder();
-        let (cluster, archive) = live(folder.path(), seed, 600 + 60 * seed as usize, true);
-        covered += check(&cluster, &archive, seed);
+    for seed in 0..SEEDS {
+        let (_folder, archive, seconds) = live_and_check(seed);
+        covered += seconds;
         let newest = archive.newest().unwrap().unwrap();
         gaps += newest.all_gaps;
         holes += newest.coverage.spans().len().saturating_sub(1);
@@ -267,6 +353,39 @@ fn every_covered_second_comes_back_exactly() {
         "{:?}",
         (covered, gaps, holes, shortened)
     );
+}
+
+struct Saboteur(&'static str);
+
+impl Observer for Saboteur {
+    fn probe(&self, _: &'static str) {}
+
+    fn provoke(&self, _: &'static str) -> bool {
+        false
+    }
+
+    fn sabotaged(&self, rule: &'static str) -> bool {
+        rule == self.0
+    }
+
+    fn is_near_limit(&self, _: &'static str) -> bool {
+        false
+    }
+}
+
+#[test]
+fn breaking_any_rule_is_noticed() {
+    const RULES: [&str; 9] = ["H10", "H16", "H16.based", "H4", "H4.loser", "H6", "H7", "H8", "H9"];
+    let sources = files_in(concat!(env!("CARGO_MANIFEST_DIR"), "/src").as_ref());
+    let text = String::from_iter(sources.iter().map(|path| fs::read_to_string(path).unwrap()));
+    let hooked =
+        text.split(concat!("hooks::sabotaged", "(\"")).skip(1).filter_map(|rest| rest.split('"').next());
+    assert_eq!(BTreeSet::from_iter(hooked), RULES.into());
+    for rule in RULES {
+        hooks::observe(Some(Rc::new(Saboteur(rule))));
+        // The same seeds pass when nothing is broken.
+        assert!((0..SEEDS).any(|seed| catch_unwind(|| live_and_check(seed)).is_err()), "{rule}");
+    }
 }
 
 #[test]
@@ -398,6 +517,11 @@ fn an_archive_of_format_1_stays_readable() {
         let places = archive.places(Some(&newest)).unwrap();
         let spans = Vec::from_iter(newest.coverage.spans().iter().map(|span| (span.start().0, span.end().0)));
         assert_eq!((spans, &places[0].cursor[..]), (vec![(101, 103), (107, 108), (111, 112)], &[9][..]));
+        // H19: the fourth has a batch with no time, in the hole before 107.
+        assert_eq!(
+            [2, 3].map(|it| archive.commit(it).unwrap().written_before(&newest).unwrap().0),
+            [103, 107]
+        );
         let values_at = |second| {
             let mut search =
                 Search::new(&archive, &newest, Second(second), &|_| true, 1, &|_, _, _| ()).unwrap();

@@ -23,6 +23,11 @@ impl Second {
         Second((unix_ms / 1000).try_into().unwrap_or(u32::MAX))
     }
 
+    /// By this machine's clock.
+    pub fn now() -> Second {
+        Second::of_ms(Timestamp::now().as_millisecond().max(0) as u64)
+    }
+
     pub fn next(self) -> Second {
         Second(self.0.saturating_add(1))
     }

@@ -14,6 +14,7 @@ mod block;
 mod changes;
 mod collection;
 mod cursor;
+mod difference;
 mod finish;
 mod head;
 mod lifetime;
@@ -34,6 +35,7 @@ mod verify;
 
 pub use collection::Collection;
 pub use cursor::{Cursor, Direction, Pair};
+pub use difference::Difference;
 pub use finish::{Cause, Update};
 pub use head::{Extent, VERSION, extent_of};
 pub use lifetime::{

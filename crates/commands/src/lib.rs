@@ -14,6 +14,7 @@ mod call;
 mod categories;
 mod collection;
 mod command;
+mod contents;
 mod database;
 mod describe;
 mod double;
@@ -41,6 +42,7 @@ mod waiting;
 pub use call::{Call, Rejection, quote};
 pub use categories::Categories;
 pub use command::{Access, Command, ServerCommand};
+pub use contents::Contents;
 pub use database::{Database, plain_name};
 pub use describe::describe_commands;
 pub use double::double_text;
@@ -52,6 +54,7 @@ pub use imported::{Unparsed, encode_hash, encode_whole, whole_read};
 pub use key_uses::KeyUse;
 pub use keyed::hash::Field;
 pub use keyed::hash::mapped::{has_expired_fields, tidy};
+pub use keyed::stream::StreamContents;
 pub use keyspace::{Entry, Keyspace};
 pub use kinds::{
     HASH, LIST, SET, SORTED_SET, STREAM, STRING, is_collection, kind_name, may_have_field_deadlines,

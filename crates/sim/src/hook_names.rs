@@ -22,7 +22,9 @@ fn arguments_of(call: &str) -> io::Result<BTreeSet<String>> {
     let mut paths = Vec::new();
     for entry in fs::read_dir(own.join(".."))? {
         let path = entry?.path();
-        paths.extend((path.file_name() != own.file_name()).then(|| path.join("src")));
+        // An archive is no part of a simulated cluster. Its own seeded model breaks each of its rules.
+        let is_simulated = path.file_name() != own.file_name() && !path.ends_with("archive");
+        paths.extend(is_simulated.then(|| path.join("src")));
     }
     let mut names = BTreeSet::new();
     while let Some(path) = paths.pop() {

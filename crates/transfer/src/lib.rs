@@ -1,6 +1,6 @@
-//! `tenure backup`, `restore`, `import`, `export`, `archive` and `rewind`.
+//! `tenure backup`, `restore`, `import`, `export`, `archive`, `rewind`, `changes` and `standby`.
 //!
-//! All are ordinary cluster clients, so they work on a live cluster, through moves and crashes, and can
+//! All but `changes`, which reads only an archive, are ordinary cluster clients, so they work on a live cluster, through moves and crashes, and can
 //! break none of its rules. Several threads each pipeline one small batch at a time, under one shared rate.
 
 pub mod archive;
@@ -16,6 +16,7 @@ mod deadlines;
 mod destination;
 pub mod export;
 mod exporter;
+pub mod feed;
 mod feeds;
 mod follow;
 mod foreign;
@@ -31,8 +32,10 @@ mod parts;
 mod permit;
 mod ranges;
 mod record;
+mod replay;
 pub mod restore;
 pub mod rewind;
+mod selection;
 mod slot_map;
 mod snapshot;
 mod source;

@@ -16,6 +16,11 @@ pub(crate) fn first_slot(partition: u16, partitions: u16) -> u16 {
     partition * (SLOT_COUNT / partitions)
 }
 
+/// The first and last of these partitions, which follow each other.
+pub(crate) fn slots_of(run: &[u16], partitions: u16) -> [u16; 2] {
+    [first_slot(run[0], partitions), first_slot(run[run.len() - 1] + 1, partitions) - 1]
+}
+
 pub(crate) fn partition_of(slot: u16, partitions: u16) -> u16 {
     slot / (SLOT_COUNT / partitions)
 }

@@ -33,6 +33,7 @@ fn compare(shape: Shape, seed: u64, keys: u32, commands: usize) -> (u8, usize) {
                 let share = dice.random();
                 stored.pages.evict(|_| dice.random_bool(share));
             }
+            stored.checks_differences = number % 4 == 0;
             stored.run(|collection| {
                 for (expected, map, call) in &calls {
                     assert_eq!(call.run(*map, collection)?, *expected, "seed {seed}: {call:?}");

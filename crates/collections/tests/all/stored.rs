@@ -1,17 +1,24 @@
 //! One collection, run as the store runs it.
 
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
 use tenure_collections::testing::MemoryPages;
-use tenure_collections::{Census, Collection, Error, Result, Shape, extent_of};
+use tenure_collections::{Census, Collection, Difference, Error, MAPS, PageId, Result, Shape, extent_of};
 
 /// What the log adds to a record, with its key.
 const FRAMING_BYTES: usize = 56;
+
+type StoredPages = rustc_hash::FxHashMap<PageId, (Bytes, Cell<bool>)>;
 
 pub struct Stored {
     pub head: Bytes,
     pub pages: MemoryPages,
     /// Of the last command.
     pub cost: Cost,
+    /// After each change. It reads both states whole.
+    pub checks_differences: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,7 +32,12 @@ pub struct Cost {
 impl Stored {
     pub fn new(shape: Shape) -> Stored {
         let pages = MemoryPages::new(shape);
-        Stored { head: Collection::new(&pages).finish().unwrap().head, pages, cost: Cost::default() }
+        Stored {
+            head: Collection::new(&pages).finish().unwrap().head,
+            pages,
+            cost: Cost::default(),
+            checks_differences: false,
+        }
     }
 
     pub fn try_run<T>(&mut self, mut command: impl FnMut(&mut Collection<'_>) -> Result<T>) -> Result<T> {
@@ -50,8 +62,12 @@ impl Stored {
             let lengths = update.pages.iter().map(|(_, page)| page.as_ref().map_or(0, Bytes::len));
             self.cost.written_bytes =
                 lengths.chain([update.head.len()]).map(|bytes| bytes + FRAMING_BYTES).sum();
-            let old = extent_of(&std::mem::replace(&mut self.head, update.head));
+            let old_head = std::mem::replace(&mut self.head, update.head);
+            let old = extent_of(&old_head);
+            let old_pages = self.checks_differences.then(|| self.pages.stored.clone());
+            let written = BTreeSet::from_iter(update.pages.iter().map(|(id, _)| id.number));
             self.pages.store(update.pages);
+            old_pages.inspect(|pages| self.check_differences(&old_head, pages, &written));
             if let Some(old) =
                 old.filter(|old| extent_of(&self.head).is_none_or(|new| new.collection != old.collection))
             {
@@ -59,6 +75,31 @@ impl Stored {
             }
         }
         Ok(answer)
+    }
+
+    fn check_differences(&self, old_head: &[u8], old_pages: &StoredPages, written: &BTreeSet<u32>) {
+        let id_of = |head| extent_of(head).map(|extent| extent.collection);
+        if id_of(old_head).is_none() || id_of(old_head) != id_of(&self.head) {
+            return;
+        }
+        let [old_pages, new_pages] = [old_pages, &self.pages.stored].map(|stored| {
+            let mut pages = MemoryPages::new(self.pages.shape.clone());
+            pages.store(stored.iter().map(|(&id, (page, _))| (id, Some(page.clone()))));
+            pages
+        });
+        let (old, new) = (Collection::open(old_head, &old_pages), Collection::open(&self.head, &new_pages));
+        let (old, new) = (old.unwrap(), new.unwrap());
+        let mut both = BTreeMap::<_, [_; 2]>::new();
+        for (side, collection) in [&old, &new].into_iter().enumerate() {
+            for map in 0..MAPS as u8 {
+                for (key, value) in collection.iter(map).unwrap().map(Result::unwrap) {
+                    both.entry((map, key)).or_default()[side] = Some(value);
+                }
+            }
+        }
+        let differing = both.into_iter().filter(|(_, [old, new])| old != new);
+        let expected = differing.map(|((map, key), [old, new])| Difference { map, key, old, new });
+        assert!(new.differences_from(&old, &|number| written.contains(&number)) == Ok(expected.collect()));
     }
 
     pub fn run<T>(&mut self, command: impl FnMut(&mut Collection<'_>) -> Result<T>) -> T {

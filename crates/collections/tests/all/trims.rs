@@ -32,6 +32,7 @@ fn a_trim_after_any_changes_leaves_what_plain_maps_have() {
             [Shape::TINY, Shape { trimmed_entries: 1, ..Shape::STANDARD }][usize::from(seed % 4 == 3)];
         let (mut dice, mut stored, mut model) =
             (ChaCha8Rng::seed_from_u64(seed), Stored::new(shape), Model::default());
+        stored.checks_differences = true;
         let traffic = Traffic { keys: 2000, put_share: 0.8, is_queue: seed % 3 == 0, prefix_bytes: 0 };
         for _ in 0..1000 {
             let mut calls = Vec::new();

@@ -64,6 +64,8 @@ pub enum Subcommand {
     Archive(tenure_transfer::archive::Args),
     /// Put chosen keys back as they were at a second of that history
     Rewind(tenure_transfer::rewind::Args),
+    /// Print each change in that history as a line of JSON
+    Changes(tenure_transfer::feed::Args),
 }
 
 impl Subcommand {
@@ -99,6 +101,7 @@ impl Subcommand {
             Subcommand::Export(args) => tenure_transfer::export::run(args)?,
             Subcommand::Archive(args) => tenure_transfer::archive::run(args)?,
             Subcommand::Rewind(args) => tenure_transfer::rewind::run(args)?,
+            Subcommand::Changes(args) => tenure_transfer::feed::run(args)?,
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -20,7 +20,6 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Error, Result, ensure};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tenure_archive::{Archive, Commit, Ledger};
 use tracing::{info, warn};
 
@@ -28,6 +27,7 @@ use self::metrics::Status;
 use crate::cluster::Cluster;
 use crate::follow::lock;
 use crate::options::Options;
+use crate::replay::Stop;
 
 const COMMIT_PERIOD: Duration = Duration::from_secs(1);
 /// A commit that has this much does not wait for its time.
@@ -65,7 +65,7 @@ struct Archiver {
     archive: Archive,
     cluster: Cluster,
     args: Args,
-    is_stopping: Arc<AtomicBool>,
+    stop: Stop,
     status: Arc<Mutex<Status>>,
 }
 
@@ -86,13 +86,7 @@ pub fn run(args: Args) -> Result<()> {
     args.metrics_listen.iter().try_for_each(|address| metrics::serve(address, &status))?;
     let mut cluster = Cluster::open(args.options.endpoint()?)?;
     let archive = Archive::open_to_append(&args.url, &cluster.source()?)?;
-    let is_stopping = Arc::new(AtomicBool::new(false));
-    for signal in [SIGTERM, SIGINT] {
-        signal_hook::flag::register_conditional_default(signal, is_stopping.clone())?;
-        signal_hook::flag::register(signal, is_stopping.clone())?;
-    }
-    signal_hook::flag::register(SIGHUP, Arc::default())?;
-    let archiver = Arc::new(Archiver { archive, cluster, args, is_stopping, status });
+    let archiver = Arc::new(Archiver { archive, cluster, args, stop: Stop::listen()?, status });
 
     let mut patience = FIRST_PATIENCE;
     while !archiver.is_stopping() {
@@ -110,7 +104,7 @@ pub fn run(args: Args) -> Result<()> {
 
 impl Archiver {
     fn is_stopping(&self) -> bool {
-        self.is_stopping.load(Relaxed)
+        self.stop.is_asked()
     }
 
     /// Returns once nobody has appended for so long.
@@ -219,12 +213,12 @@ impl Term {
 
 /// For trouble that is tried again, and must not flood the log.
 #[derive(Default)]
-struct Warnings {
+pub(crate) struct Warnings {
     given_at: Option<Instant>,
 }
 
 impl Warnings {
-    fn give(&mut self, error: &Error) {
+    pub fn give(&mut self, error: &Error) {
         if self.given_at.is_none_or(|at| at.elapsed() >= WARNING_PERIOD) {
             warn!("{error:#}; trying again");
             self.given_at = Some(Instant::now());

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
 use tenure_archive::{Archive, Commit, Search, Second, run_jobs};
-use tenure_commands::{Database, Pattern};
+use tenure_commands::Database;
 
 use self::plan::{ABSENT, Plan};
 use self::watch::Watch;
@@ -24,6 +24,7 @@ use crate::log_page::first_slot;
 use crate::options::Options;
 use crate::pace::Pace;
 use crate::record::{Omission, Record};
+use crate::selection::{Selection, parse_database};
 
 /// A running archiver covers a second within this time of it.
 const USUAL_LAG: Duration = Duration::from_secs(5);
@@ -50,28 +51,8 @@ pub struct Args {
     options: Options,
 }
 
-fn parse_database(text: &str) -> Result<Database> {
-    Database::parse(text.as_bytes()).ok().context("expected a number from 0 to 15")
-}
-
-/// The keys that the rewind is for.
-struct Selection {
-    database: Database,
-    pattern: Pattern,
-}
-
-impl Selection {
-    /// S61: a pattern goes by the name that a client knows.
-    fn has(&self, stored: &[u8]) -> bool {
-        let (database, name) = Database::of(stored);
-        database == self.database && self.pattern.matches(name)
-    }
-}
-
 pub fn run(args: Args) -> Result<()> {
-    ensure!(!args.pattern.is_empty(), "--match is empty; '*' stands for every key");
-    let pattern = Pattern::new(args.pattern.as_encoded_bytes()).context("cannot use --match")?;
-    let selection = Arc::new(Selection { database: args.db, pattern });
+    let selection = Arc::new(Selection::new(&args.pattern, Some(args.db))?);
     Second::parse(&args.to, Second::default())?;
     let archive = Archive::open(&args.from)?;
     let mut cluster = Cluster::open(args.options.endpoint()?)?;
@@ -115,7 +96,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// It waits for a second that has only just passed.
-fn newest_for(archive: &Archive, second: Second) -> Result<Commit> {
+pub(crate) fn newest_for(archive: &Archive, second: Second) -> Result<Commit> {
     let began = Instant::now();
     loop {
         let newest = archive.newest()?.unwrap_or_default();

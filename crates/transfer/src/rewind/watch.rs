@@ -14,12 +14,12 @@ use bytes::Bytes;
 use tenure_archive::{Archive, Place, Search, Second, Subject, run_jobs};
 use tenure_resp::{Value, key_slot};
 
-use super::Selection;
 use crate::cluster::{Cluster, RETRY_PAUSE};
 use crate::connection::printable;
 use crate::follow::lock;
 use crate::log_page::{self, LogPage, USUAL_BYTES, first_slot, partition_of};
 use crate::record::{Omission, is_data};
+use crate::selection::Selection;
 use crate::writing::Bar;
 
 /// An owner keeps its log only for a reader that keeps up.

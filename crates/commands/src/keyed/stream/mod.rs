@@ -5,6 +5,7 @@
 //! All numbers are big-endian.
 
 pub(crate) mod claim;
+mod contents;
 mod exported;
 pub(crate) mod groups;
 mod id;
@@ -19,6 +20,7 @@ use bytes::{Buf, BufMut};
 use tenure_collections::{Cursor, Direction, Error, KeyBuffer, Map};
 use tenure_resp::Reply;
 
+pub use self::contents::StreamContents;
 pub use self::id::Id;
 use crate::collection::{Finished, MEMBERS, Open, exactly};
 use crate::failure::Outcome;

@@ -1,0 +1,63 @@
+//! What `tenure changes` and `tenure standby` share: an archive's keys at one commit, and each later change of them.
+
+pub(crate) mod copy;
+mod mirror;
+mod page_file;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use tenure_archive::{Archive, Commit, Follower, Next, StoreFailure};
+
+pub(crate) use self::mirror::{Large, Mirror, PageChanges, has_pages};
+use crate::archive::Warnings;
+
+pub(crate) const POLL_PERIOD: Duration = Duration::from_millis(100);
+
+/// The operator's request to stop. A second one ends the process at once.
+#[derive(Clone)]
+pub(crate) struct Stop(Arc<AtomicBool>);
+
+impl Stop {
+    pub fn listen() -> Result<Stop> {
+        let is_asked = Arc::new(AtomicBool::new(false));
+        for signal in [SIGTERM, SIGINT] {
+            signal_hook::flag::register_conditional_default(signal, is_asked.clone())?;
+            signal_hook::flag::register(signal, is_asked.clone())?;
+        }
+        signal_hook::flag::register(SIGHUP, Arc::default())?;
+        Ok(Stop(is_asked))
+    }
+
+    pub fn is_asked(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
+
+/// The newest commit, once every partition has been copied.
+pub(crate) fn await_first_copy(archive: &Archive, stop: &Stop) -> Result<Commit> {
+    let mut warnings = Warnings::default();
+    loop {
+        match archive.newest()?.filter(Commit::is_begun) {
+            Some(newest) => return Ok(newest),
+            None if stop.is_asked() => bail!("stopped before the archive had its first copy of the keys"),
+            None => warnings.give(&anyhow!("{archive} has not finished its first copy of the keys")),
+        }
+        sleep(5 * POLL_PERIOD);
+    }
+}
+
+/// It outlasts an outage of the store.
+pub(crate) fn advance(follower: &mut Follower<'_>, warnings: &mut Warnings) -> Result<Next> {
+    match follower.advance() {
+        Err(error) if error.is::<StoreFailure>() => {
+            warnings.give(&error);
+            Ok(Next::NotYet)
+        }
+        next => next,
+    }
+}
