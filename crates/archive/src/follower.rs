@@ -53,7 +53,7 @@ pub struct Step {
 }
 
 pub enum Next {
-    Step(Step),
+    Step(Box<Step>),
     NotYet,
     /// H9: what follows is older than the archive keeps.
     Expired,
@@ -147,12 +147,17 @@ impl<'a> Follower<'a> {
         (0..).zip(&self.stretches).filter(|(_, it)| !it.has_base).map(|(partition, _)| partition).collect()
     }
 
+    /// Whether the next step has been read already.
+    pub fn has_more(&self) -> bool {
+        !self.read.is_empty()
+    }
+
     /// After an error it can be called again.
     pub fn advance(&mut self) -> Result<Next> {
         if self.read.is_empty() && !self.read_on()? {
             return Ok(Next::Expired);
         }
-        Ok(self.read.pop_front().map_or(Next::NotYet, Next::Step))
+        Ok(self.read.pop_front().map(Box::new).map_or(Next::NotYet, Next::Step))
     }
 
     /// False if it has expired.

@@ -194,7 +194,7 @@ impl<'a> Consumer<'a> {
             self.follower = Follower::after(self.archive, &last).unwrap();
         }
         let Step { commit, batches, gaps, whole_again } = match self.follower.advance().unwrap() {
-            Next::Step(step) => step,
+            Next::Step(step) => *step,
             Next::NotYet => return true,
             Next::Expired => return false,
         };

@@ -5,7 +5,7 @@ use tenure_resp::{Reply, Request, key_slot, parse_integer};
 
 use crate::command::{Action, Uses};
 use crate::key_positions::Keys;
-use crate::keyed::set;
+use crate::keyed::{apply, set};
 use crate::lookup::find_subcommand;
 use crate::{Access, Command, Keyspace, Scope, ServerCommand, find_command};
 
@@ -187,6 +187,7 @@ impl Call {
             (Action::Set, _) => set::needs_value(&self.request),
             (_, Uses::Presence) => false,
             (_, Uses::Source) => key == 0,
+            (_, Uses::Declared) => apply::last_read(&self.request).is_some_and(|last| key <= last),
             _ => true,
         }
     }
@@ -196,7 +197,10 @@ impl Call {
     #[inline]
     pub fn is_light(&self) -> bool {
         self.request.argument_count() <= LIGHT_ARGUMENTS
-            && !matches!(self.command.uses, Uses::ValueAmplified | Uses::Source | Uses::Counted)
+            && !matches!(
+                self.command.uses,
+                Uses::ValueAmplified | Uses::Source | Uses::Counted | Uses::Declared
+            )
     }
 
     /// Roughly what it is about to allocate, as far as the request tells.

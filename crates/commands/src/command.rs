@@ -104,6 +104,8 @@ pub(crate) enum Uses {
     Presence,
     /// As much of them as it needs, which it counts, so that it can [pause](crate::lengthy).
     Counted,
+    /// The same of the keys that it says, and only the presence of the others.
+    Declared,
 }
 
 pub struct Command {

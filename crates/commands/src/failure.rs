@@ -22,6 +22,8 @@ pub(crate) enum Failure {
     ReplyTooLarge(usize),
     #[error("CHANGED the key may have been written since that version")]
     Changed,
+    #[error("DIFFERS a key does not hold what its edit needs")]
+    Differs,
     #[error("ERR Unsupported option {0}")]
     UnsupportedOption(Box<str>),
     #[error(transparent)]

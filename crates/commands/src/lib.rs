@@ -52,6 +52,7 @@ pub use failure::names_a_limit;
 pub use glob::{Pattern, PatternTooLong};
 pub use imported::{Unparsed, encode_hash, encode_whole, whole_read};
 pub use key_uses::KeyUse;
+pub use keyed::apply::{Action, Edit, Patch};
 pub use keyed::hash::Field;
 pub use keyed::hash::mapped::{has_expired_fields, tidy};
 pub use keyed::stream::StreamContents;

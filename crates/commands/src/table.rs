@@ -1,7 +1,7 @@
 //! Every command that Tenure knows.
 
 use crate::Access::{self, Overwrite, Read, Update};
-use crate::command::Uses::{self, Presence, Source, ValueAmplified};
+use crate::command::Uses::{self, Declared, Presence, Source, ValueAmplified};
 use crate::command::{Action, Handler};
 use crate::key_positions::Keys::{
     self, AfterFirst, AfterSubcommand, All, AllButLast, Counted, CountedPairs, First, FirstAndCounted,
@@ -18,8 +18,8 @@ use crate::keyed::list::{self, LEFT, RIGHT, ends};
 use crate::keyed::sorted::range::{self, BY_NAME, BY_RANK, BY_SCORE};
 use crate::keyed::sorted::{self, HIGHEST, LOWEST};
 use crate::keyed::{
-    bitfield, bitmap, counter, dump, expire, generic, geo, hyperloglog, lcs, object, parts, set, sets, sort,
-    stream, string,
+    apply, bitfield, bitmap, counter, dump, expire, generic, geo, hyperloglog, lcs, object, parts, set, sets,
+    sort, stream, string,
 };
 use crate::{Categories, Command, ServerCommand as Server, message};
 
@@ -152,6 +152,8 @@ pub(crate) const ROWS: &[Command] = &[
     keyed("generic", "tenure.loadpart", -5, First, Update, parts::load_part, "Add the next part to a collection that is being loaded"),
     keyed("generic", "tenure.adopt", -5, FirstAndFourth, Update, parts::adopt, "Put a collection that was loaded in parts under its key"),
     keyed("generic", "tenure.adoptnx", -5, FirstAndFourth, Update, parts::adoptnx, "Put a collection that was loaded in parts under its key, if that is absent"),
+    keyed("generic", "tenure.apply", -6, Counted(1), Overwrite, apply::apply, "Replace or delete many keys of a slot at once, if a key still has a version").using(Presence),
+    keyed("generic", "tenure.merge", -6, Counted(1), Update, apply::merge, "As TENURE.APPLY, and also patch or move keys").using(Declared),
     keyed("generic", "tenure.unload", 3, First, Overwrite, dump::unload, "Delete a key that still has a version").using(Presence),
     keyed("generic", "tenure.version", 2, First, Overwrite, dump::version, "Get a word that any write of the key changes").using(Presence),
 

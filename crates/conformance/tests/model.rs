@@ -1,7 +1,8 @@
 //! What needs no Valkey: the commands' contract with the store, time, limits, and Tenure's own commands.
 
 use bytes::Bytes;
-use tenure_commands::{Call, Rejection};
+use tenure_collections::scattered;
+use tenure_commands::{Action, Call, Edit, Patch, Rejection, SET};
 use tenure_conformance::{Model, Script, Server};
 use tenure_resp::{Protocol, Request, Value};
 
@@ -81,6 +82,61 @@ fn a_malformed_hash_is_never_loaded() {
         );
     }
     assert!(error_of(model.say("TENURE.LOAD key 9 0 value")).contains("kind"));
+}
+
+#[test]
+fn a_standbys_edits_are_made_all_or_not_at_all() {
+    const KEYS: [&str; 6] = ["{a}fence", "{a}set", "{a}staged", "{a}moved", "{a}new", "{a}old"];
+    let mut model = Model::new(Protocol::Resp2);
+    model.say("SADD {a}set kept gone");
+    model.say("MSET {a}staged long {a}old value");
+    let dumps = |model: &mut Model| KEYS.map(|key| model.say(&format!("TENURE.DUMP {key}")));
+    let (before, version) =
+        (dumps(&mut model), model.say("TENURE.VERSION {a}fence").as_bytes().unwrap().clone());
+    let patch = |entries_before, was_present| {
+        let mut patch = Patch::new(entries_before, &[]);
+        patch.add(0, &scattered(b"gone"), true, None);
+        patch.add(0, &scattered(b"added"), was_present, Some(&[]));
+        patch.0
+    };
+    let encode = |last: (u32, u8, Action<'_>)| {
+        let (first, mut edits) =
+            ([(5, 0, Action::Delete), (4, 0, Action::Put(b"put")), (3, 0, Action::Move(2))], Vec::new());
+        for (key, kind, action) in first.into_iter().chain([last]) {
+            Edit { key, kind, deadline_ms: 0, action }.encode(&mut edits);
+        }
+        edits
+    };
+    let send = |model: &mut Model, [name, read]: [&str; 2], edits: &[u8], version: &[u8]| {
+        let start = [name, "6"].into_iter().chain(KEYS).chain([read]).map(str::as_bytes);
+        model.ask(&Vec::from_iter(start.chain([edits, version]))).value
+    };
+    let (merge, good) = (["TENURE.MERGE", "2"], encode((1, SET, Action::Patch(&patch(2, false)))));
+    for (command, edits, version, refusal) in [
+        (merge, &good, &b"other"[..], "CHANGED"),
+        (merge, &encode((1, SET, Action::Patch(&patch(3, false)))), &version, "DIFFERS"),
+        (merge, &encode((1, SET, Action::Patch(&patch(2, true)))), &version, "DIFFERS"),
+        (merge, &encode((1, SET + 1, Action::Patch(&patch(2, false)))), &version, "DIFFERS"),
+        (merge, &encode((1, SET, Action::Put(b"no set"))), &version, "damaged"),
+        (merge, &encode((4, 0, Action::Delete)), &version, "syntax"),
+        (merge, &encode((0, 0, Action::Put(b"fence"))), &version, "syntax"),
+        (merge, &encode((6, 0, Action::Delete)), &version, "syntax"),
+        (merge, &good[..good.len() - 1].to_vec(), &version, "syntax"),
+        (["TENURE.MERGE", "1"], &good, &version, "syntax"),
+        (["TENURE.APPLY", "0"], &good, &version, "syntax"),
+        (["TENURE.APPLY", "2"], &good, &version, "syntax"),
+    ] {
+        assert!(error_of(send(&mut model, command, edits, version)).contains(refusal), "{refusal}");
+        assert_eq!(dumps(&mut model), before);
+    }
+    assert_eq!(send(&mut model, merge, &good, &version), Value::Status("OK".into()));
+    let values = [Value::Null, Value::Bulk("long".into()), Value::Bulk("put".into()), Value::Null];
+    assert_eq!(model.say("MGET {a}staged {a}moved {a}new {a}old"), Value::Array(values.into()));
+    assert_eq!(
+        model.say("SMISMEMBER {a}set kept gone added"),
+        Value::Array([1, 0, 1].map(Value::Integer).into())
+    );
+    assert!(error_of(send(&mut model, merge, &good, &version)).starts_with("CHANGED"));
 }
 
 #[test]

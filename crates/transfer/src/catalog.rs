@@ -65,6 +65,12 @@ pub(crate) struct Copied {
 }
 
 impl Copied {
+    /// For a cluster that is to have only what its source has.
+    pub fn everything_in(cluster: &mut Cluster) -> Result<Copied> {
+        let libraries = Shelf(&mut |command| cluster.ask(command)).list()?;
+        Ok(Copied { libraries: libraries.into_keys().collect(), has_events: true })
+    }
+
     pub fn copy_libraries(
         &mut self,
         wanted: &Libraries,

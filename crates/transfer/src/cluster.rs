@@ -37,7 +37,7 @@ pub(crate) struct Cluster {
     /// Every connection must show it, because a node's address can pass to another cluster.
     pub pool: Option<String>,
     /// The pool's, when this run began.
-    generation: u64,
+    pub generation: u64,
     /// Shared by all clones, and kept fresh, so that a job that has waited for long still knows a live node.
     map: Arc<Mutex<Arc<SlotMap>>>,
     connections: BTreeMap<String, Connection>,

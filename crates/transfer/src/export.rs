@@ -13,11 +13,11 @@ use crate::destination::{Existing, Loader, open_destination};
 use crate::exporter::{Destination, Exporter};
 use crate::follow::CutOver;
 use crate::foreign::Foreign;
+use crate::live_export::LiveExport;
 use crate::node::Node;
 use crate::options::Options;
 use crate::pace::{Batcher, Pace};
 use crate::source::Source;
-use crate::standby::Standby;
 use tenure_archive::run_jobs_on;
 
 #[derive(clap::Args)]
@@ -94,7 +94,7 @@ pub fn run(args: Args) -> Result<()> {
         pace.finish("Exported");
         return Ok(());
     };
-    Standby::run(exporters, &mut nodes, cut_over)
+    LiveExport::run(exporters, &mut nodes, cut_over)
         .and_then(|()| exporters[0].confirm(&mut nodes))
         .context("the destination is not a whole copy, and must be emptied for another export")?;
     eprintln!("The destination is a whole copy of the cluster. Point the applications at it.");

@@ -79,6 +79,12 @@ impl Pace {
         sleep(self.charge(records, &mut Tally::default()).saturating_duration_since(Instant::now()));
     }
 
+    /// The same for groups of keys, each with its count and bytes.
+    pub fn spend(&self, groups: impl Iterator<Item = (usize, usize)>) {
+        let cost = groups.map(|(keys, bytes)| bytes.max(keys * LEAST_KEY_COST)).sum();
+        sleep(self.pay(0, 0, cost, &mut Tally::default()).saturating_duration_since(Instant::now()));
+    }
+
     /// Counts a batch, here and in `tally`, and returns when the rate will have paid for it.
     pub fn charge(&self, records: &[Record], tally: &mut Tally) -> Instant {
         let (keys, bytes) = (count_keys(records), records.iter().map(Record::size).sum::<usize>() as u64);

@@ -114,7 +114,7 @@ pub(crate) fn staging_prefix(slot: u16) -> String {
     format!("tenure:loading:{{{}}}:", tag_of(slot))
 }
 
-fn staging_key(slot: u16) -> Bytes {
+pub(crate) fn staging_key(slot: u16) -> Bytes {
     Database::own_key(tag_of(slot), &format!("loading:{:x}", RandomState::new().hash_one(())))
 }
 

@@ -1,7 +1,7 @@
 //! One collection, run as the store runs it.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tenure_collections::testing::MemoryPages;
@@ -65,7 +65,8 @@ impl Stored {
             let old_head = std::mem::replace(&mut self.head, update.head);
             let old = extent_of(&old_head);
             let old_pages = self.checks_differences.then(|| self.pages.stored.clone());
-            let written = BTreeSet::from_iter(update.pages.iter().map(|(id, _)| id.number));
+            let written =
+                BTreeMap::from_iter(update.pages.iter().map(|(id, page)| (id.number, page.is_some())));
             self.pages.store(update.pages);
             old_pages.inspect(|pages| self.check_differences(&old_head, pages, &written));
             if let Some(old) =
@@ -77,13 +78,13 @@ impl Stored {
         Ok(answer)
     }
 
-    fn check_differences(&self, old_head: &[u8], old_pages: &StoredPages, written: &BTreeSet<u32>) {
+    fn check_differences(&self, old_head: &[u8], old_pages: &StoredPages, written: &BTreeMap<u32, bool>) {
         let id_of = |head| extent_of(head).map(|extent| extent.collection);
         if id_of(old_head).is_none() || id_of(old_head) != id_of(&self.head) {
             return;
         }
         let [old_pages, new_pages] = [old_pages, &self.pages.stored].map(|stored| {
-            let mut pages = MemoryPages::new(self.pages.shape.clone());
+            let mut pages = MemoryPages::new(self.pages.shape);
             pages.store(stored.iter().map(|(&id, (page, _))| (id, Some(page.clone()))));
             pages
         });
@@ -99,7 +100,7 @@ impl Stored {
         }
         let differing = both.into_iter().filter(|(_, [old, new])| old != new);
         let expected = differing.map(|((map, key), [old, new])| Difference { map, key, old, new });
-        assert!(new.differences_from(&old, &|number| written.contains(&number)) == Ok(expected.collect()));
+        assert!(new.differences_from(&old, written) == Ok(expected.collect()));
     }
 
     pub fn run<T>(&mut self, command: impl FnMut(&mut Collection<'_>) -> Result<T>) -> T {

@@ -108,7 +108,7 @@ fn version_text(keys: &Scope<'_>) -> String {
     format!("{:x}", keys.version(0))
 }
 
-fn check_version(version: &[u8], keys: &Scope<'_>) -> Outcome {
+pub(super) fn check_version(version: &[u8], keys: &Scope<'_>) -> Outcome {
     if version == version_text(keys).as_bytes() { Ok(()) } else { Err(Failure::Changed) }
 }
 

@@ -1,5 +1,6 @@
 //! The keyed commands, a file for each family, and the checks that they share.
 
+pub(crate) mod apply;
 pub(crate) mod arguments;
 pub(crate) mod bitfield;
 pub(crate) mod bitmap;

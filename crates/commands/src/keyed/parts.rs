@@ -1,7 +1,7 @@
 //! `TENURE.LOADPART` and `TENURE.ADOPT`: a collection that is too large for one request is built under a key of its
 //! own, and then takes another's place. Versions and senders are as for [`TENURE.LOAD`](super::dump).
 
-use tenure_collections::{Collection, Error, Lifetime, UNFINISHED};
+use tenure_collections::{Collection, Error, Lifetime, UNFINISHED, Update};
 use tenure_resp::{Reply, Request};
 
 use super::dump::{RESTORE, check_sending, deadline, kind};
@@ -58,14 +58,19 @@ pub(super) fn change(
     let mut collection = so_far.map_or(Ok(Collection::new(pages)), |head| Collection::open(head, pages))?;
     edit(&mut collection)?;
     let update = collection.finish()?;
+    put(keys, 0, kind, deadline_ms, update);
+    Ok(())
+}
+
+/// Unless its time has passed.
+pub(super) fn put(keys: &mut Scope<'_>, key: usize, kind: u8, deadline_ms: Option<u64>, update: Update) {
     match Lifetime::of(kind, deadline_ms, &update.head).end_ms {
-        Some(end_ms) if keys.has_passed(end_ms) => keys.delete_telling(0, Event::EXPIRED),
+        Some(end_ms) if keys.has_passed(end_ms) => keys.delete_telling(key, Event::EXPIRED),
         _ => {
-            keys.put_collection(0, kind, deadline_ms, update);
-            keys.tell(0, RESTORE);
+            keys.put_collection(key, kind, deadline_ms, update);
+            keys.tell(key, RESTORE);
         }
     }
-    Ok(())
 }
 
 /// `TENURE.ADOPT key entries deadline built [version [sending]]`

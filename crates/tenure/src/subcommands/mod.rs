@@ -66,6 +66,8 @@ pub enum Subcommand {
     Rewind(tenure_transfer::rewind::Args),
     /// Print each change in that history as a line of JSON
     Changes(tenure_transfer::feed::Args),
+    /// Keep another cluster as a copy, from that history, or promote it
+    Standby(tenure_transfer::standby::Args),
 }
 
 impl Subcommand {
@@ -102,6 +104,7 @@ impl Subcommand {
             Subcommand::Archive(args) => tenure_transfer::archive::run(args)?,
             Subcommand::Rewind(args) => tenure_transfer::rewind::run(args)?,
             Subcommand::Changes(args) => tenure_transfer::feed::run(args)?,
+            Subcommand::Standby(args) => tenure_transfer::standby::run(args)?,
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -10,14 +10,16 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow, bail};
 use futures_util::future::{join, join_all, join3};
 use serde::Serialize;
 use tenure_control::{CellId, Node, Overview, State, View, inspect};
+use tenure_fleet::Reply;
 use tenure_host::sleep;
 use tenure_partition::{Wholeness, exposed_bytes, zone_warning};
 use tenure_pool::{Level, MemberId, Orders, Pool};
 use tenure_tls::Trust;
+use tenure_transfer::standby;
 
 use self::counters::{Counters, HotKey};
 use self::questions::Questioner;
@@ -149,6 +151,26 @@ pub struct Surveyor {
 impl Surveyor {
     pub fn new(pool: Pool, args: &Args, trust: Option<Trust>) -> Result<Surveyor> {
         Ok(Surveyor { pool, questioner: Questioner::new(args, trust)?, counters: Default::default() })
+    }
+
+    /// Of a cluster that `tenure standby` keeps. Only the owner of its state answers with that.
+    pub fn standby(&self, survey: &Survey) -> Result<standby::Summary> {
+        let nodes = survey.compute_nodes.iter().filter(|node| node.is_beating());
+        let dump = [&b"TENURE.DUMP"[..], &standby::state_key()];
+        let mut failure = anyhow!("no compute node serves it");
+        for reply in self.questioner.ask_all(nodes, Duration::ZERO, |client, _| client.call(&dump)) {
+            match reply {
+                Ok(Reply::Array(record)) => {
+                    let [_, _, Reply::Bulk(state)] = &record[..] else { continue };
+                    return standby::Summary::decode(state);
+                }
+                Ok(Reply::Nil) => bail!("this cluster is not a standby"),
+                Ok(Reply::Error(text)) if !text.starts_with("MOVED") => failure = anyhow!("{text:?}"),
+                Ok(_) => {}
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure.context("cannot read the standby's state"))
     }
 
     /// Hit rates cover the time since the last survey, or at first each node's whole life.

@@ -20,7 +20,7 @@ use crate::{Cluster, TENURE, assert_ends};
 const PATIENCE: Duration = Duration::from_secs(90);
 
 /// Killed when it is dropped.
-struct Running(Child);
+pub struct Running(pub Child);
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -28,7 +28,7 @@ impl Drop for Running {
     }
 }
 
-fn until<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+pub fn until<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
     let began = Instant::now();
     loop {
         match attempt() {
@@ -40,7 +40,7 @@ fn until<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
 }
 
 /// One that is well after every write so far, and well before the next.
-fn quiet_second() -> u32 {
+pub fn quiet_second() -> u32 {
     let now = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
     let second = (now() + Duration::from_millis(1300)).as_secs();
     sleep((Duration::from_secs(second) + Duration::from_millis(300)).saturating_sub(now()));
@@ -48,21 +48,21 @@ fn quiet_second() -> u32 {
 }
 
 impl Cluster {
-    fn history(&self) -> PathBuf {
+    pub fn history(&self) -> PathBuf {
         self.directory.path().join("history")
     }
 
-    fn archiver(&self, flags: &[&str]) -> Running {
+    pub fn archiver(&self, flags: &[&str]) -> Running {
         Running(self.command(&[&["archive", "history"], flags].concat()).spawn().unwrap())
     }
 
-    fn covered(&self) -> Vec<(u32, u32)> {
+    pub fn covered(&self) -> Vec<(u32, u32)> {
         let newest = Archive::open(self.history().to_str().unwrap()).and_then(|archive| archive.newest());
         let spans = newest.unwrap_or_default().unwrap_or_default().coverage.spans();
         spans.iter().map(|span| (span.start().0, span.end().0)).collect()
     }
 
-    fn await_cover(&self, second: u32) {
+    pub fn await_cover(&self, second: u32) {
         until("the archive", || self.covered().last().filter(|(_, last)| *last >= second).map(drop));
     }
 
@@ -76,28 +76,41 @@ impl Cluster {
     }
 }
 
-fn dumps(client: &mut Connection, keys: &[String]) -> Vec<Value> {
+pub fn dumps(client: &mut Connection, keys: &[String]) -> Vec<Value> {
     keys.iter().map(|key| client.insist(&format!("TENURE.DUMP {key}"))).collect()
 }
 
-fn numbered(prefix: &str, count: usize) -> Vec<String> {
+pub fn numbered(prefix: &str, count: usize) -> Vec<String> {
     (0..count).map(|number| format!("{prefix}:{number}")).collect()
 }
 
-fn set_all(client: &mut Connection, keys: &[String], value: &str) {
+pub fn set_all(client: &mut Connection, keys: &[String], value: &str) {
     keys.iter().for_each(|key| drop(client.insist(&format!("SET {key} {value}"))));
 }
 
-fn have(client: &mut Connection, keys: &[String], value: &str) -> bool {
+pub fn have(client: &mut Connection, keys: &[String], value: &str) -> bool {
     keys.iter().all(|key| client.insist(&format!("GET {key}")).as_text() == Some(value))
+}
+
+pub fn scripts_of_every_type() -> Vec<Script> {
+    let sizes = Family::ALL.iter().flat_map(|&family| [6, 40, 700].map(|members| (family, members)));
+    sizes.zip(0..).map(|((family, members), seed)| Script::of(family, members, seed)).collect()
+}
+
+/// Of a cluster with one partition and no archiver. Runs `write` first.
+pub fn make_a_gap(client: &mut Connection, write: impl FnOnce(&mut Connection)) {
+    let cursor = client.insist("TENURE.CHANGES 0 1 $ 1").as_array().unwrap()[0].as_text().unwrap().to_owned();
+    write(client);
+    // The pool has a quarter of this, so no hold can last.
+    let large = "x".repeat(500_000);
+    (0..2000).for_each(|_| drop(client.insist(&format!("SET churn {large}"))));
+    assert_eq!(client.insist(&format!("TENURE.CHANGES 0 1 {cursor} 1")), Value::Null);
 }
 
 #[test]
 fn every_type_comes_back_and_a_rewind_can_be_undone() {
     let cluster = Cluster::start(8);
-    let sizes = Family::ALL.iter().flat_map(|&family| [6, 40, 700].map(|members| (family, members)));
-    let mut scripts =
-        Vec::from_iter(sizes.zip(0..).map(|((family, members), seed)| Script::of(family, members, seed)));
+    let mut scripts = scripts_of_every_type();
     let keys = Vec::from_iter(scripts.iter().flat_map(Script::keys));
     let (mut client, mut numbered_database) = (cluster.connect(), cluster.connect());
     let mut play = |client: &mut Connection| {
@@ -199,13 +212,10 @@ fn a_time_in_a_gap_is_refused_and_a_rewind_across_it_is_whole() {
     cluster.await_cover(before);
     drop(archiver);
 
-    let cursor = client.insist("TENURE.CHANGES 0 1 $ 1").as_array().unwrap()[0].as_text().unwrap().to_owned();
-    set_all(&mut client, &keys[10..], "bad");
-    client.insist("DEL trip:0");
-    // The pool has a quarter of this, so no hold can last.
-    let large = "x".repeat(500_000);
-    (0..2000).for_each(|_| drop(client.insist(&format!("SET churn {large}"))));
-    assert_eq!(client.insist(&format!("TENURE.CHANGES 0 1 {cursor} 1")), Value::Null);
+    make_a_gap(&mut client, |client| {
+        set_all(client, &keys[10..], "bad");
+        client.insist("DEL trip:0");
+    });
     let inside = quiet_second();
     let _archiver = cluster.archiver(&[]);
     assert_ends(&cluster.rewind(inside, "trip:*"), 1, "is in a gap of the archive; the nearest times");
@@ -240,7 +250,7 @@ fn a_key_that_is_written_during_a_rewind_is_left_and_named() {
     assert!(have(&mut client, &keys[..399], "good") && have(&mut client, &keys[399..], "newer"));
 }
 
-fn files_in(folder: &Path) -> Vec<PathBuf> {
+pub fn files_in(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }
@@ -288,7 +298,7 @@ fn mistakes_and_damage_are_named_before_anything_is_written() {
     assert!(have(&mut client, &keys, "bad"));
 }
 
-fn fetch(port: &Port, path: &str) -> Option<String> {
+pub fn fetch(port: &Port, path: &str) -> Option<String> {
     let (mut stream, mut text) = (TcpStream::connect(port.address).ok()?, String::new());
     stream.write_all(format!("GET {path} HTTP/1.0\r\nHost: 127.0.0.1\r\n\r\n").as_bytes()).ok()?;
     stream.read_to_string(&mut text).ok().map(|_| text)

@@ -4,6 +4,7 @@ mod archive;
 mod backup;
 #[cfg(feature = "valkey")]
 mod catalog;
+mod changes;
 #[cfg(feature = "valkey")]
 mod collections;
 #[cfg(feature = "valkey")]
@@ -15,6 +16,7 @@ mod follow;
 mod late_writes;
 #[cfg(feature = "valkey")]
 mod paging;
+mod standby;
 #[cfg(feature = "valkey")]
 mod valkey;
 

@@ -1,15 +1,13 @@
-//! The archiver's port for monitoring.
+//! The archiver's metrics.
 
-use std::sync::{Arc, Mutex, mpsc};
-use std::thread;
+use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tenure_archive::{Commit, Summary};
-use tenure_host::monitoring::{self, Monitored, exposition};
-use tenure_host::{Listener, os};
 
 use crate::follow::lock;
+use crate::monitoring;
 
 #[derive(Default)]
 pub(super) struct Status {
@@ -20,38 +18,17 @@ pub(super) struct Status {
 }
 
 pub(super) fn serve(address: &str, status: &Arc<Mutex<Status>>) -> Result<()> {
-    let (own_address, status, (bound, outcome)) = (address.to_owned(), status.clone(), mpsc::channel());
-    thread::spawn(move || {
-        os::block_on(async move {
-            match Listener::bind(&own_address) {
-                Ok(listener) => {
-                    _ = bound.send(Ok(()));
-                    monitoring::serve(listener, Subject { status, began: Instant::now() }).await;
-                }
-                Err(error) => _ = bound.send(Err(error)),
-            }
-        })
-    });
-    outcome.recv()?.with_context(|| format!("cannot listen on {address}"))
-}
-
-#[derive(Clone)]
-struct Subject {
-    status: Arc<Mutex<Status>>,
-    began: Instant,
-}
-
-impl Monitored for Subject {
-    async fn metrics(&self) -> Result<String, &'static str> {
-        let status = lock(&self.status);
+    let (status, began) = (status.clone(), Instant::now());
+    monitoring::serve(address, "tenure_archive", move || {
+        let status = lock(&status);
         let Summary { lag_seconds, covered, gaps, .. } =
             Summary::of(&status.last.clone().unwrap_or_default());
-        let lag = lag_seconds.map_or(self.began.elapsed().as_secs(), u64::from);
+        let lag = lag_seconds.map_or(began.elapsed().as_secs(), u64::from);
         let from = covered.first().map_or(0, |(first, _)| first.0.into());
         let until = covered.last().map_or(0, |(_, last)| last.0.into());
         let uncovered = covered.windows(2).map(|pair| u64::from(pair[1].0.0 - pair[0].1.0 - 1)).sum();
         let (to_copy, is_active) = (status.bases_lacking as u64, status.is_active.into());
-        let readings = [
+        let readings = vec![
             ("lag_seconds", "Since the last second that is covered, or else since the archiver's start", lag),
             ("covered_from_seconds", "The first Unix second that a rewind can go to, or 0", from),
             ("covered_until_seconds", "The last such second, or 0", until),
@@ -60,18 +37,6 @@ impl Monitored for Subject {
             ("partitions_to_copy", "No more seconds are covered until these have been copied", to_copy),
             ("active", "1 if this archiver writes, and 0 if it waits for another to fall silent", is_active),
         ];
-        let expose = |(name, help, value): (&str, _, _)| {
-            let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-            exposition(&format!("tenure_archive_{name}"), kind, help, [("", value)])
-        };
-        Ok(readings.map(expose).concat())
-    }
-
-    async fn health(&self) -> Result<(), &'static str> {
-        Ok(())
-    }
-
-    async fn readiness(&self) -> Result<(), &'static str> {
-        lock(&self.status).last.as_ref().map(drop).ok_or("waiting for the archive's first commit")
-    }
+        (readings, status.last.as_ref().map(drop).ok_or("waiting for the archive's first commit"))
+    })
 }

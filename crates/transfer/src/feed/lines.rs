@@ -99,6 +99,7 @@ impl Record {
 
 #[derive(Serialize)]
 #[serde(untagged)]
+#[expect(clippy::large_enum_variant, reason = "there is one at a time")]
 pub(super) enum Update<'a> {
     Members {
         removed: Shown<'a>,

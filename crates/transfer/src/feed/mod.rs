@@ -196,7 +196,7 @@ impl<'a> Printer<'a> {
                 (confirmed_at, is_confirmed) = (Instant::now(), true);
             }
             match next {
-                Next::Step(step) => self.print(step)?,
+                Next::Step(step) => self.print(*step)?,
                 Next::Expired => follower = self.begin_afresh()?,
                 Next::NotYet => {
                     if heard_at.elapsed() >= WORRYING_SILENCE {

@@ -1,6 +1,6 @@
 //! A batch has only the head and the changed pages of a large collection, so a follower keeps the other pages.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use super::page_file::PageFile;
 use crate::spill;
 
 /// Those of one batch or more. `None` deletes.
-pub(crate) type PageChanges = HashMap<PageId, Option<Bytes>>;
+pub(crate) type PageChanges = BTreeMap<PageId, Option<Bytes>>;
 
 pub(crate) fn has_pages(stored: &Stored) -> bool {
     stored.kind != STRING && extent_of(&stored.bytes).is_some()
@@ -35,8 +35,10 @@ pub(crate) struct Large<'a> {
 
 impl Large<'_> {
     pub fn differences(&self) -> Result<Option<Vec<Difference<'_>>>, Error> {
-        let is_written = |number| self.changes.contains_key(&PageId { collection: self.id, number });
-        self.old.as_ref().map(|old| self.new.differences_from(old, &is_written)).transpose()
+        let [first, last] = [0, u32::MAX].map(|number| PageId { collection: self.id, number });
+        let written =
+            self.changes.range(first..=last).map(|(id, page)| (id.number, page.is_some())).collect();
+        self.old.as_ref().map(|old| self.new.differences_from(old, &written)).transpose()
     }
 }
 

@@ -41,45 +41,45 @@ struct Backlog {
     failure: Option<String>,
 }
 
-pub(crate) struct Standby {
+pub(crate) struct LiveExport {
     backlog: Mutex<Backlog>,
     cut_over: CutOver,
 }
 
-impl Standby {
+impl LiveExport {
     /// Returns when the destination has all that the cluster has. `nodes`: those of a destination that is not Tenure.
     pub fn run(exporters: &mut [Exporter<'_>], nodes: &mut [Node], cut_over: CutOver) -> Result<()> {
         let (mut feeds, began) = (Feeds::begin(exporters[0].source.clone())?, Instant::now());
         let (keys, bytes, is_following, failure) = Default::default();
         let backlog = Backlog { keys, bytes, heard_until: began, whole_at: began, is_following, failure };
-        let standby = &Arc::new(Standby { backlog: backlog.into(), cut_over });
+        let export = &Arc::new(LiveExport { backlog: backlog.into(), cut_over });
         for exporter in &mut *exporters {
-            let standby = standby.clone();
-            *exporter.destination.permit() = Permit::new(move || standby.confirm());
+            let export = export.clone();
+            *exporter.destination.permit() = Permit::new(move || export.confirm());
         }
         thread::scope(|scope| {
             let (_running, ended) = channel::<()>();
             scope.spawn(move || {
                 let goes_on = || ended.recv_timeout(POLLING_PAUSE) == Err(RecvTimeoutError::Timeout);
-                let outcome = standby.listen(&mut feeds, goes_on);
-                lock(&standby.backlog).failure = outcome.err().map(|error| format!("{error:#}"));
+                let outcome = export.listen(&mut feeds, goes_on);
+                lock(&export.backlog).failure = outcome.err().map(|error| format!("{error:#}"));
             });
             let (_reporting, ended) = channel::<()>();
             scope.spawn(move || {
                 while ended.recv_timeout(REPORT_PAUSE) == Err(RecvTimeoutError::Timeout) {
-                    standby.report();
+                    export.report();
                 }
             });
             let first_slots = exporters[0].source.partitions()?;
-            let jobs = first_slots.into_iter().map(|slot| standby.confirm().map(|_| slot));
+            let jobs = first_slots.into_iter().map(|slot| export.confirm().map(|_| slot));
             run_jobs_on(exporters, jobs, Exporter::copy_partition)?;
             exporters[0].pace.finish("Exported");
             eprintln!(
                 "Following. To cut over, stop the cluster's writers and run: kill -USR1 {}",
                 std::process::id()
             );
-            lock(&standby.backlog).is_following = true;
-            standby.follow(exporters, nodes)
+            lock(&export.backlog).is_following = true;
+            export.follow(exporters, nodes)
         })
     }
 

@@ -1,0 +1,284 @@
+//! `tenure standby`.
+
+use std::fs::File;
+use std::process::{Command, Output};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value as Json;
+use tenure_conformance::{Connection, Script, Server};
+use tenure_fleet::{NodeId, Port};
+use tenure_resp::Value;
+
+use crate::archive::{
+    Running, dumps, fetch, have, make_a_gap, numbered, quiet_second, scripts_of_every_type, set_all, until,
+};
+use crate::changes::{change_large, lines_of};
+use crate::{Cluster, TENURE, assert_ends};
+
+impl Cluster {
+    fn following(&self, source: &Cluster, flags: &[&str]) -> Command {
+        self.command(&[&["standby", "--from", source.history().to_str().unwrap()], flags].concat())
+    }
+
+    fn follow(&self, source: &Cluster, flags: &[&str]) -> Running {
+        Running(self.following(source, flags).spawn().unwrap())
+    }
+
+    fn try_to_follow(&self, source: &Cluster, flags: &[&str]) -> Output {
+        self.following(source, flags).output().unwrap()
+    }
+
+    fn status(&self, flags: &[&str]) -> String {
+        let status = Command::new(TENURE)
+            .args(["status", "--standby", "--pool", &self.fleet.pool()])
+            .args(flags)
+            .output();
+        String::from_utf8(status.unwrap().stdout).unwrap()
+    }
+
+    fn await_standby(&self, second: u32) {
+        until("the standby", || {
+            let status: Json = serde_json::from_str(&self.status(&["--json"])).unwrap();
+            status["standby"]["until"].as_u64().filter(|&until| until >= second.into())
+        });
+    }
+}
+
+fn signal(process: &Running, signal: Signal) {
+    kill_process(Pid::from_child(&process.0), signal).unwrap();
+}
+
+#[test]
+fn it_has_every_type_through_restarts_and_can_be_promoted() {
+    let (source, standby, mut scripts) = (Cluster::start(8), Cluster::start(2), scripts_of_every_type());
+    let others =
+        ["hash", "set", "zset", "list", "stream", "copy", "late"].map(|name| format!("large:{name}"));
+    let mut keys =
+        Vec::from_iter(scripts.iter().flat_map(Script::keys).chain(others).chain(numbered("{long}", 6)));
+    keys.extend(["{large:set}:copy".into(), "stray".into()]);
+    let dump = |cluster: &Cluster| {
+        let mut client = cluster.connect();
+        let mut all = Vec::from_iter(keys.iter().map(|key| client.ask(&["TENURE.DUMP", key]).value));
+        all.extend(["FUNCTION LIST WITHCODE", "SELECT 3", "GET numbered"].map(|command| client.say(command)));
+        all
+    };
+    let (mut client, mut other, mut stray) = (source.connect(), source.connect(), standby.connect());
+    let (_archiver, port) = (source.archiver(&[]), Port::reserve(0).unwrap());
+    source.await_cover(0);
+    other.say("SELECT 3");
+    stray.insist("SET stray value");
+    assert_ends(&standby.try_to_follow(&source, &[]), 1, "already holds keys");
+    assert_ends(&source.try_to_follow(&source, &[]), 1, "this cluster's own archive");
+    assert_ends(&standby.run(&["standby", "--promote"]), 1, "is not a standby");
+    assert_ends(
+        &standby.try_to_follow(&source, &["--overwrite", "--delay", "8d"]),
+        1,
+        "shorter than the archive's --keep",
+    );
+    assert!(standby.status(&[]).contains("! this cluster is not a standby"));
+
+    let mut follower = None;
+    for round in 0..3 {
+        scripts.iter_mut().flat_map(|script| script.take(100)).for_each(|command| drop(client.ask(&command)));
+        change_large(&mut client, round);
+        other.insist(&format!("SET numbered {round}"));
+        client.insist("COPY large:set {large:set}:copy REPLACE");
+        client.say("FUNCTION FLUSH");
+        client.ask(&[
+            "FUNCTION",
+            "LOAD",
+            &format!("#!lua name=round{round}\nredis.register_function('f', function() return 1 end)"),
+        ]);
+        // One transaction writes more than a request can hold.
+        let filling = format!(
+            "for _, key in ipairs(KEYS) do redis.call('SETRANGE', key, 3500000, '{round}') end return 1"
+        );
+        let long = numbered("{long}", 6);
+        assert_eq!(
+            client.ask(&[vec!["EVAL".into(), filling, "6".into()], long].concat()).value,
+            Value::Integer(1)
+        );
+        let second = quiet_second();
+        if round < 2 {
+            source.await_cover(second);
+            drop(follower.take());
+            follower = Some(
+                standby.follow(&source, &["--overwrite", "--metrics-listen", &port.address.to_string()]),
+            );
+        }
+        standby.await_standby(second);
+        assert!(dump(&source) == dump(&standby), "round {round}");
+        // A patch no longer fits it, so it is written whole.
+        stray.insist("ZADD large:zset 0 stray");
+    }
+    assert!(standby.status(&[]).contains(" s behind, with every write before 20"));
+    let metrics = fetch(&port, "/metrics").unwrap();
+    assert!(
+        metrics.contains("\ntenure_standby_active 1\n")
+            && metrics.contains("\ntenure_standby_partitions_to_copy 0\n")
+    );
+    let manual = include_str!("../../../../docs/standby.md");
+    let mut names = metrics.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next());
+    assert_eq!(names.find(|name| name.contains("standby") && !manual.contains(name)), None);
+    let alerts = include_str!("../../../../deploy/monitoring/standby-alerts.yaml");
+    let mut words = alerts.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+    assert_eq!(
+        words.find(|word| word.starts_with("tenure_") && !metrics.contains(&format!("\n{word} "))),
+        None
+    );
+
+    client.insist("ZADD large:zset 1 last");
+    assert_ends(&standby.try_to_follow(&source, &["--promote"]), 0, "Promoted, with every write");
+    assert!(dump(&source) == dump(&standby));
+    assert_eq!(client.insist("DBSIZE"), stray.insist("DBSIZE"));
+    assert_eq!(follower.unwrap().0.wait().unwrap().code(), Some(1));
+    assert_ends(&standby.try_to_follow(&source, &["--overwrite"]), 1, "has been promoted");
+    assert_ends(&standby.run(&["standby", "--promote"]), 0, "promoted already");
+}
+
+#[test]
+fn writers_that_are_doubled_killed_and_paused_split_no_transaction_and_undo_none() {
+    const SLOTS: usize = 24;
+    let (source, mut standby) = (Cluster::start(8), Cluster::start(16));
+    let keys_of = |slot: usize| numbered(&format!("{{{slot}}}"), 4);
+    // Each transaction raises two of a slot's first three keys, and their total.
+    let check = |client: &mut Connection, totals: &mut [u64; SLOTS]| {
+        for (slot, last) in totals.iter_mut().enumerate() {
+            let reply = client.insist(&format!("MGET {}", keys_of(slot).join(" ")));
+            let numbers =
+                reply.as_array().unwrap().iter().map(|it| it.as_text().map_or(0, |it| it.parse().unwrap()));
+            let [a, b, c, total] = Vec::<u64>::from_iter(numbers)[..] else { panic!("{reply:?}") };
+            assert!(a + b + c == 2 * total && total >= *last, "{reply:?} after {last}");
+            *last = total;
+        }
+    };
+    let _archiver = source.archiver(&[]);
+    source.await_cover(0);
+    let (is_over, addresses) = (AtomicBool::new(false), [&source, &standby].map(|it| it.any_key.address));
+    let paused = thread::scope(|scope| {
+        struct End<'a>(&'a AtomicBool);
+        impl Drop for End<'_> {
+            fn drop(&mut self) {
+                self.0.store(true, Relaxed);
+            }
+        }
+        let _end = End(&is_over);
+        scope.spawn(|| {
+            let mut client = Connection::open(addresses[0]);
+            while !is_over.load(Relaxed) {
+                let (mut keys, script) = (
+                    keys_of(rand::random_range(0..SLOTS)),
+                    "for i = 1, 3 do redis.call('INCR', KEYS[i]) end",
+                );
+                keys.remove(rand::random_range(0..3));
+                client.ask(&[vec!["EVAL".into(), script.into(), "3".into()], keys].concat());
+                sleep(Duration::from_millis(10));
+            }
+        });
+        scope.spawn(|| {
+            let (mut client, mut totals) = (Connection::open(addresses[1]), [0; SLOTS]);
+            while !is_over.load(Relaxed) {
+                check(&mut client, &mut totals);
+            }
+        });
+        // At this rate it is always in the middle of a round.
+        let start = |standby: &Cluster| standby.follow(&source, &["--rate", "64KiB", "--jobs", "4"]);
+        let first = start(&standby);
+        standby.await_standby(quiet_second());
+        let second = start(&standby);
+        signal(&first, Signal::STOP);
+        standby.fleet.kill(NodeId::Compute(1)).unwrap();
+        standby.await_standby(quiet_second());
+        signal(&first, Signal::CONT);
+        drop(second);
+        standby.await_standby(quiet_second());
+        signal(&first, Signal::STOP);
+        first
+    });
+    assert_ends(&standby.try_to_follow(&source, &["--promote"]), 0, "Promoted");
+    let (keys, mut client) = (Vec::from_iter((0..SLOTS).flat_map(keys_of)), standby.connect());
+    assert!(dumps(&mut client, &keys) == dumps(&mut source.connect(), &keys));
+    set_all(&mut client, &keys, "newer");
+    signal(&paused, Signal::CONT);
+    assert_eq!({ paused }.0.wait().unwrap().code(), Some(1));
+    assert!(have(&mut client, &keys, "newer"));
+}
+
+#[test]
+fn a_gap_is_reported_and_its_keys_are_copied_afresh() {
+    let (source, standby, keys) = (Cluster::start(1), Cluster::start(4), numbered("trip", 30));
+    let mut client = source.connect();
+    set_all(&mut client, &keys[..20], "old");
+    change_large(&mut client, 0);
+    let archiver = source.archiver(&[]);
+    source.await_cover(0);
+    let feed = |flags: &[&str]| {
+        let flags = [&["--match", "trip:*", "--cursor-file", "cursor", "--until", "now"], flags].concat();
+        source.changes(&flags).output().unwrap()
+    };
+    let _follower = standby.follow(&source, &[]);
+    assert_ends(&feed(&[]), 0, "");
+    standby.await_standby(0);
+    drop(archiver);
+    make_a_gap(&mut client, |client| {
+        set_all(client, &keys[10..], "new");
+        change_large(client, 1);
+        client.insist("DEL trip:0");
+    });
+    let _archiver = source.archiver(&[]);
+
+    let stopped = feed(&[]);
+    assert_ends(&stopped, 1, "add --resync");
+    assert_eq!(lines_of(&stopped).last().unwrap()["slots"], serde_json::json!([0, 16383]));
+    change_large(&mut client, 2);
+    let lines =
+        Vec::from_iter(lines_of(&feed(&["--resync"])).into_iter().filter(|line| line["op"] != "cursor"));
+    assert!(lines[0]["op"] == "gap" && lines[1]["op"] == "copy" && lines.len() == 2 + 29, "{lines:?}");
+    standby.await_standby(quiet_second());
+    let keys = [&keys[..], &["large:hash".into(), "large:list".into()]].concat();
+    assert!(dumps(&mut client, &keys) == dumps(&mut standby.connect(), &keys));
+}
+
+#[test]
+fn a_break_that_outlasts_the_archive_empties_nothing_and_a_delay_keeps_a_bad_write_out() {
+    let (source, standby, keys) = (Cluster::start(4), Cluster::start(4), numbered("trip", 30));
+    let (mut client, mut copy) = (source.connect(), standby.connect());
+    set_all(&mut client, &keys, "old");
+    let archiver = source.archiver(&["--keep", "4s"]);
+    source.await_cover(0);
+    let mut follower = standby.follow(&source, &[]);
+    assert_ends(&source.changes(&["--cursor-file", "cursor", "--until", "now"]).output().unwrap(), 0, "");
+    standby.await_standby(0);
+    signal(&follower, Signal::TERM);
+    assert!(follower.0.wait().unwrap().success());
+    set_all(&mut client, &keys, "good");
+    client.insist("DEL trip:0");
+    let second = quiet_second();
+    until("a deletion", || source.covered().first().filter(|(first, _)| *first > second + 2).map(drop));
+    drop(archiver);
+    let _archiver = source.archiver(&["--keep", "1h"]);
+    source.await_cover(quiet_second());
+    assert_ends(
+        &source.changes(&["--cursor-file", "cursor"]).output().unwrap(),
+        1,
+        "older than the archive keeps",
+    );
+
+    let log = standby.directory.path().join("log");
+    let follower = Running(
+        standby.following(&source, &["--delay", "10m"]).stderr(File::create(&log).unwrap()).spawn().unwrap(),
+    );
+    standby.await_standby(second);
+    assert!(std::fs::read_to_string(log).unwrap().contains("every partition is copied afresh"));
+    assert!(have(&mut copy, &keys[1..], "good") && copy.insist("GET trip:0") == Value::Null);
+    set_all(&mut client, &keys, "bad");
+    source.await_cover(quiet_second());
+    assert!(standby.status(&[]).contains("its delay is 10m"));
+    // It is not told the delay again.
+    assert_ends(&standby.try_to_follow(&source, &["--promote"]), 0, "Promoted");
+    drop(follower);
+    assert!(have(&mut copy, &keys[1..], "good"));
+}

@@ -1,0 +1,351 @@
+//! One term's work: taking the archive's commits in rounds, and copying the partitions that need it.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use tenure_archive::{Archive, Commit, Follower, Next, Second, Step, Stored, run_jobs_on};
+use tenure_commands::Database;
+use tenure_resp::key_slot;
+use tracing::{info, warn};
+
+use super::requests::Writer;
+use super::round::{Round, Slot};
+use super::state::{Position, Term};
+use crate::archive::Warnings;
+use crate::catalog::{Catalog, Copied};
+use crate::cluster::Cluster;
+use crate::deadlines::time_of;
+use crate::destination::{Existing, Loader};
+use crate::log_page::{first_slot, partition_of, slots_of};
+use crate::options::Options;
+use crate::pace::Pace;
+use crate::record::is_data;
+use crate::replay::copy::Copy;
+use crate::replay::{Mirror, POLL_PERIOD, PageChanges, Stop, advance, await_first_copy, has_pages};
+
+const JOB_SLOTS: usize = 256;
+const JOB_BYTES: usize = 1 << 20;
+/// A promotion takes an archive that has had nothing new for so long to have ended.
+const SILENCE: Duration = Duration::from_secs(5);
+
+pub(super) struct Copier<'a> {
+    archive: &'a Archive,
+    term: &'a Arc<Term>,
+    stop: &'a Stop,
+    delay: Duration,
+    /// One for each job.
+    clients: Vec<Cluster>,
+    pace: Pace,
+    /// The last one that has been taken whole, though the round may be unwritten.
+    last: Commit,
+    /// The newest that is known, for its coverage.
+    newest: Commit,
+    /// The partitions that are in a gap as of `last`.
+    lacking: BTreeSet<u16>,
+    round: Round,
+    done: Position,
+    /// H18: an earlier term's last round, which is written again as it was.
+    unsure_until: Position,
+    mirror: Option<Mirror>,
+}
+
+impl<'a> Copier<'a> {
+    pub fn new(
+        archive: &'a Archive,
+        term: &'a Arc<Term>,
+        cluster: &Cluster,
+        options: &Options,
+        stop: &'a Stop,
+        delay: Duration,
+    ) -> Copier<'a> {
+        let (clients, pace) = (vec![term.client(cluster); options.jobs.into()], Pace::unseen(options.rate));
+        let (last, newest, lacking, round, done, unsure_until, mirror) = Default::default();
+        Copier {
+            archive,
+            term,
+            stop,
+            delay,
+            clients,
+            pace,
+            last,
+            newest,
+            lacking,
+            round,
+            done,
+            unsure_until,
+            mirror,
+        }
+    }
+
+    /// Returns when it is told to stop. A promotion also returns when it has taken all that it can.
+    pub fn run(&mut self, is_promotion: bool) -> Result<()> {
+        let (state, mut warnings) = (self.term.state(), Warnings::default());
+        let kept = state.done.map(|done| self.archive.kept_commit(done.commit)).transpose()?;
+        let mut follower = match kept.flatten().zip(state.done) {
+            Some((last, done)) => self.resume(last, done, state.intended)?,
+            None => self.begin_afresh(state.done.is_some())?,
+        };
+        let (goal, mut heard_at, mut held) = (self.now()?.next(), Instant::now(), None);
+        while !self.stop.is_asked() {
+            if is_promotion && self.last.coverage.until >= goal && self.end() >= self.unsure_until {
+                break;
+            }
+            self.term.check()?;
+            let next = match held.take() {
+                Some(step) => Next::Step(step),
+                None if is_promotion => follower.advance()?,
+                None => advance(&mut follower, &mut warnings)?,
+            };
+            match next {
+                Next::Step(step) if self.is_due(&step.commit)? => {
+                    self.take(*step, follower.has_more())?;
+                    heard_at = Instant::now();
+                    continue;
+                }
+                Next::Step(step) => held = Some(step),
+                Next::Expired => follower = self.begin_afresh(true)?,
+                Next::NotYet => {}
+            }
+            if self.end() >= self.unsure_until {
+                self.write(self.end(), &[])?;
+                if is_promotion && (held.is_some() || heard_at.elapsed() >= SILENCE) {
+                    break;
+                }
+            }
+            sleep(POLL_PERIOD);
+        }
+        if self.end() >= self.unsure_until { self.write(self.end(), &[]) } else { Ok(()) }
+    }
+
+    fn now(&mut self) -> Result<Second> {
+        time_of(&mut self.clients[0]).map(|unix_ms| Second::of_ms(unix_ms as u64))
+    }
+
+    fn end(&self) -> Position {
+        Position { commit: self.last.number, batches: 0 }
+    }
+
+    fn resume(&mut self, last: Commit, done: Position, unsure_until: Position) -> Result<Follower<'a>> {
+        let follower = Follower::after(self.archive, &last)?;
+        (self.lacking, self.last) = (follower.lacking().into_iter().collect(), last);
+        (self.done, self.unsure_until, self.round, self.mirror) =
+            (done, unsure_until, Round::default(), None);
+        self.copy().map(|()| follower)
+    }
+
+    /// Every partition is copied, over whatever the cluster holds.
+    fn begin_afresh(&mut self, has_expired: bool) -> Result<Follower<'a>> {
+        if has_expired {
+            warn!(
+                "the standby is further behind than the archive keeps, so every partition is copied afresh"
+            );
+        }
+        let mut last = await_first_copy(self.archive, self.stop)?;
+        if !self.delay.is_zero() {
+            let (spans, wanted) = (last.coverage.spans(), self.now()?.less(self.delay.as_secs()));
+            let before =
+                spans.iter().rfind(|span| *span.start() <= wanted).map(|span| wanted.min(*span.end()));
+            let number = self.archive.commit_before(&last, before.unwrap_or(*spans[0].start()))?;
+            let Some(earlier) = self.archive.kept_commit(number)? else {
+                bail!("--delay reaches past what the archive keeps")
+            };
+            last = earlier;
+        }
+        let (done, partitions) = (Position { commit: last.number, batches: 0 }, 0..self.archive.partitions());
+        self.term.save(|state| {
+            (state.done, state.intended, state.until) = (Some(done), done, last.coverage.until);
+            state.uncopied = partitions.collect();
+        })?;
+        self.resume(last, done, done)
+    }
+
+    /// H19. What completes the archive's first copy, or a round that has been begun, cannot wait.
+    fn is_due(&mut self, commit: &Commit) -> Result<bool> {
+        if self.delay.is_zero() || !self.last.is_begun() || self.end() < self.unsure_until {
+            return Ok(true);
+        }
+        if commit.written_before(&self.newest).is_none() {
+            self.newest = self.archive.newest()?.unwrap_or_default();
+        }
+        let latest = self.now()?.less(self.delay.as_secs());
+        Ok(commit.written_before(&self.newest).is_some_and(|second| second <= latest))
+    }
+
+    fn take(&mut self, Step { commit, batches, gaps, whole_again }: Step, has_more: bool) -> Result<()> {
+        let mut values =
+            batches.iter().flat_map(|batch| &batch.keys).filter_map(|(_, stored)| stored.as_ref());
+        if self.mirror.is_none() && values.any(has_pages) {
+            self.mirror = Some(Mirror::load(self.archive, &self.last, self.clients.len() as u16)?);
+        }
+        for (number, batch) in batches.into_iter().enumerate() {
+            let before = Position { commit: self.last.number, batches: number };
+            if before == self.unsure_until || before > self.unsure_until && self.round.is_too_full_for(&batch)
+            {
+                self.write(before, &[])?;
+            }
+            match &mut self.mirror {
+                _ if !batch.is_based => {}
+                _ if before >= self.done => self.round.add_batch(batch),
+                Some(mirror) => {
+                    let keys = batch.keys.iter().map(|(key, stored)| (key, stored));
+                    mirror.absorb(keys, &PageChanges::from_iter(batch.pages))?
+                }
+                None => {}
+            }
+        }
+        for &(partition, after) in &gaps {
+            warn!(
+                partition,
+                "the archive has a gap after {after}; the partition stays as it is until it can be copied afresh"
+            );
+            self.lacking.insert(partition);
+        }
+        whole_again.iter().for_each(|partition| _ = self.lacking.remove(partition));
+        self.last = commit;
+        if self.end() >= self.unsure_until && (!has_more || !whole_again.is_empty()) {
+            self.write(self.end(), &whole_again)?;
+        }
+        if whole_again.is_empty() { Ok(()) } else { self.copy() }
+    }
+
+    /// H18: the round ends there. `to_copy`: the partitions that are then to be copied afresh.
+    fn write(&mut self, end: Position, to_copy: &[u16]) -> Result<()> {
+        if end <= self.done {
+            return Ok(());
+        }
+        let round = std::mem::take(&mut self.round);
+        if !round.slots.is_empty() || round.catalog.is_some() {
+            self.term.save(|state| state.intended = end)?;
+            self.write_round(&round)?;
+        }
+        if let Some(mirror) = &mut self.mirror {
+            let catalog = round.catalog.map(|stored| (Database::catalog_key(), stored));
+            let keys = round.slots.values().flat_map(|slot| &slot.keys);
+            mirror.absorb(keys.chain(catalog.iter().map(|(key, stored)| (key, stored))), &round.pages)?;
+        }
+        self.done = end;
+        self.term.save(|state| {
+            (state.done, state.intended, state.until) = (Some(end), end, self.last.coverage.until);
+            state.uncopied =
+                BTreeSet::from_iter(state.uncopied.iter().chain(to_copy).copied()).into_iter().collect();
+        })
+    }
+
+    fn write_round(&mut self, round: &Round) -> Result<()> {
+        let writer = Writer { mirror: self.mirror.as_ref(), pages: &round.pages, pace: &self.pace };
+        let (mut slots, share) =
+            (round.slots.iter().peekable(), round.slots.len().div_ceil(self.clients.len()));
+        let jobs = std::iter::from_fn(|| {
+            let (mut job, mut bytes) = (Vec::<(&u16, &Slot)>::new(), 0);
+            while let Some(slot) = slots.next_if(|_| job.len() < share.min(JOB_SLOTS) && bytes < JOB_BYTES) {
+                bytes += slot.1.bytes;
+                job.push(slot);
+            }
+            (!job.is_empty()).then_some(Ok(job))
+        });
+        let busy = round.slots.len().min(self.clients.len());
+        run_jobs_on(&mut self.clients[..busy], jobs, |cluster, job| writer.write(cluster, &job))?;
+
+        let Some(stored) = &round.catalog else { return Ok(()) };
+        let records = stored.iter().map(|stored| writer.record(&Database::catalog_key(), stored));
+        let catalog = Catalog::take_from(&mut records.collect::<Result<_>>()?)?.unwrap_or_default();
+        let (mut cluster, mut loader) =
+            (self.clients[0].clone(), Loader::new(Pace::unseen(u64::MAX), Existing::Followed));
+        (loader.copied, cluster.permit) = (Copied::everything_in(&mut cluster)?.into(), self.term.permit());
+        match loader.load_catalog(&mut cluster, &catalog)?.first() {
+            Some((what, reason)) => bail!("cannot copy {what}: {reason}"),
+            None => Ok(()),
+        }
+    }
+
+    /// Makes each partition that is to be copied, and can be, what it was at the end of `last`.
+    fn copy(&mut self) -> Result<()> {
+        let mut partitions = self.term.state().uncopied;
+        partitions.retain(|partition| !self.lacking.contains(partition));
+        if partitions.is_empty() {
+            return Ok(());
+        }
+        assert!(self.done == self.end(), "H16: a copy is of a commit's end");
+        info!("copying {} partitions from {}", partitions.len(), self.archive);
+        let (archive, commit, mut stale) =
+            (self.archive, self.last.clone(), Stale::new(self.clients[0].clone())?);
+        let copy = Copy { archive, commit: &commit, matches: &|_| true, jobs: self.clients.len() as u16 };
+        self.mirror = None;
+        for share in copy.shares(&partitions)? {
+            let (mut round, mut unopened) = (Round::default(), share.iter().copied().peekable());
+            // Ends every partition before that one, and opens it.
+            let mut go_to = |copier: &mut Self, round: &mut Round, stale: &mut Stale, partition: u16| {
+                while let Some(next) = unopened.next_if(|&next| next <= partition) {
+                    ensure!(
+                        !copier.stop.is_asked(),
+                        "stopped during a copy, which the next run takes up again"
+                    );
+                    stale.close(round);
+                    if round.is_full() {
+                        copier.write_round(&std::mem::take(round))?;
+                    }
+                    stale.open(slots_of(&[next], archive.partitions()))?;
+                }
+                Ok(())
+            };
+            copy.read(share, |partition, record| {
+                go_to(self, &mut round, &mut stale, partition)?;
+                stale.keys.remove(&record.key);
+                let stored =
+                    Stored { kind: record.kind, deadline_ms: record.deadline_ms, bytes: record.value };
+                round.add(record.key, Some(stored));
+                if round.is_overfull() { self.write_round(&std::mem::take(&mut round)) } else { Ok(()) }
+            })?;
+            go_to(self, &mut round, &mut stale, u16::MAX)?;
+            stale.close(&mut round);
+            self.write_round(&round)?;
+            self.term
+                .save(|state| state.uncopied.retain(|partition| share.binary_search(partition).is_err()))?;
+        }
+        info!("copied them, as of {}", commit.coverage.until);
+        Ok(())
+    }
+}
+
+/// The standby's keys that the copy of a partition has not named so far. The two clusters' partitions may differ.
+struct Stale {
+    cluster: Cluster,
+    partitions: u16,
+    keys: HashSet<Bytes>,
+    /// The first of the standby's partitions that has not been listed, and the keys that lay beyond the slots asked for.
+    unlisted: u16,
+    later: BTreeSet<(u16, Bytes)>,
+}
+
+impl Stale {
+    fn new(mut cluster: Cluster) -> Result<Stale> {
+        let (partitions, (keys, unlisted, later)) = (cluster.partitions()?.len() as u16, Default::default());
+        Ok(Stale { cluster, partitions, keys, unlisted, later })
+    }
+
+    /// Slots are opened in order.
+    fn open(&mut self, [first, last]: [u16; 2]) -> Result<()> {
+        let end = partition_of(last, self.partitions) + 1;
+        for partition in self.unlisted.max(partition_of(first, self.partitions))..end {
+            self.cluster.list(first_slot(partition, self.partitions), |key| {
+                self.later.extend(is_data(key).then(|| (key_slot(key), Bytes::copy_from_slice(key))));
+                Ok(())
+            })?;
+        }
+        self.unlisted = end;
+        let beyond = self.later.split_off(&(last + 1, Bytes::new()));
+        let within =
+            std::mem::replace(&mut self.later, beyond).into_iter().filter(|&(slot, _)| slot >= first);
+        let catalog = Some(Database::catalog_key()).filter(|key| (first..=last).contains(&key_slot(key)));
+        self.keys = within.map(|(_, key)| key).chain(catalog).collect();
+        Ok(())
+    }
+
+    fn close(&mut self, round: &mut Round) {
+        self.keys.drain().for_each(|key| round.add(key, None));
+    }
+}
