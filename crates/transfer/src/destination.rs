@@ -61,6 +61,30 @@ pub(crate) fn delete(cluster: &mut Cluster, keys: &[Bytes]) -> Result<()> {
     Ok(())
 }
 
+/// Returns what `TENURE.LOAD` answered for each, or would have.
+pub(crate) fn load(
+    cluster: &mut Cluster,
+    records: &[Record],
+    existing: Existing,
+    pace: &Pace,
+) -> Result<Vec<Value>> {
+    let small = Vec::from_iter(records.iter().filter(|record| !parts::is_large(record)));
+    let numbers = |record: &Record| [record.kind.to_string(), record.deadline_ms.to_string()];
+    let (keys, numbers): (Vec<_>, Vec<_>) = small.iter().map(|record| (&record.key, numbers(record))).unzip();
+    let runs = if existing == Existing::Followed { Runs::AtLeastOnce } else { Runs::Once };
+    let replies = write(cluster, &keys, runs, |index, is_repeat| {
+        let command = if existing.is_kept(is_repeat) { "TENURE.LOADNX" } else { "TENURE.LOAD" };
+        let [kind, deadline_ms] = numbers[index].each_ref().map(String::as_bytes);
+        vec![command.as_bytes(), keys[index], kind, deadline_ms, &small[index].value]
+    })?;
+    let mut replies = replies.into_iter();
+    let reply_to = |record| match parts::is_large(record) {
+        true => parts::load(cluster, record, existing, pace),
+        false => Ok(replies.next().expect("each has one")),
+    };
+    records.iter().map(reply_to).collect()
+}
+
 fn is_over_a_limit(refusal: &str) -> bool {
     refusal.starts_with("ERR ") && refusal.contains("limit")
 }
@@ -129,23 +153,11 @@ impl Loader {
     }
 
     /// Returns the keys that are over a limit. Any other refusal, such as a full pool, is an error.
-    pub fn load(&self, cluster: &mut Cluster, records: Vec<Record>) -> Result<Vec<Omission>> {
+    pub fn load(&self, cluster: &mut Cluster, mut records: Vec<Record>) -> Result<Vec<Omission>> {
         records.iter().try_for_each(|record| self.announce(cluster, Database::of(&record.key).0))?;
-        let (large, mut records): (Vec<_>, Vec<_>) = records.into_iter().partition(parts::is_large);
-        let numbers = |record: &Record| [record.kind.to_string(), record.deadline_ms.to_string()];
-        let (keys, numbers): (Vec<_>, Vec<_>) =
-            records.iter().map(|record| (&record.key, numbers(record))).unzip();
-        let runs = if self.existing == Existing::Followed { Runs::AtLeastOnce } else { Runs::Once };
-        let mut replies = write(cluster, &keys, runs, |index, is_repeat| {
-            let command = if self.existing.is_kept(is_repeat) { "TENURE.LOADNX" } else { "TENURE.LOAD" };
-            let [kind, deadline_ms] = numbers[index].each_ref().map(String::as_bytes);
-            vec![command.as_bytes(), keys[index], kind, deadline_ms, &records[index].value]
-        })?;
-        for record in large {
-            replies.push(parts::load(cluster, &record, self.existing, &self.pace)?);
-            // Its parts have been paid for.
-            records.push(Record { value: Bytes::new(), ..record });
-        }
+        let replies = load(cluster, &records, self.existing, &self.pace)?;
+        // A large one's parts have been paid for.
+        records.iter_mut().filter(|record| parts::is_large(record)).for_each(|record| record.value.clear());
         let (mut loaded, mut omissions) = (Vec::with_capacity(records.len()), Vec::new());
         for (record, reply) in records.into_iter().zip(replies) {
             let refusal = match reply {

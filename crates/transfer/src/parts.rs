@@ -109,6 +109,11 @@ pub(crate) fn parts_of(value: &Bytes) -> Option<Vec<Bytes>> {
     Some(parts)
 }
 
+/// A large collection's parts, or else the one value.
+pub(crate) fn of_record(record: &Record) -> Vec<Bytes> {
+    is_large(record).then(|| parts_of(&record.value)).flatten().unwrap_or_else(|| vec![record.value.clone()])
+}
+
 /// The start of a staging key in this slot of Valkey, which cannot hide one.
 pub(crate) fn staging_prefix(slot: u16) -> String {
     format!("tenure:loading:{{{}}}:", tag_of(slot))

@@ -62,13 +62,23 @@ fn it_has_every_type_through_restarts_and_can_be_promoted() {
     let dump = |cluster: &Cluster| {
         let mut client = cluster.connect();
         let mut all = Vec::from_iter(keys.iter().map(|key| client.ask(&["TENURE.DUMP", key]).value));
-        all.extend(["FUNCTION LIST WITHCODE", "SELECT 3", "GET numbered"].map(|command| client.say(command)));
+        all.extend(
+            ["FUNCTION LIST WITHCODE", "SELECT 3", "GET numbered", "DBSIZE"]
+                .map(|command| client.say(command)),
+        );
         all
     };
     let (mut client, mut other, mut stray) = (source.connect(), source.connect(), standby.connect());
     let (_archiver, port) = (source.archiver(&[]), Port::reserve(0).unwrap());
     source.await_cover(0);
     other.say("SELECT 3");
+    // This slot's copy is more than a request can hold.
+    for keys in numbered("many", 10_000).chunks(500) {
+        other.insist(&format!(
+            "MSET{}",
+            String::from_iter(keys.iter().map(|key| format!(" {key} {key:-<1000}")))
+        ));
+    }
     stray.insist("SET stray value");
     assert_ends(&standby.try_to_follow(&source, &[]), 1, "already holds keys");
     assert_ends(&source.try_to_follow(&source, &[]), 1, "this cluster's own archive");

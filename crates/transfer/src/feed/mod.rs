@@ -304,13 +304,8 @@ impl<'a> Printer<'a> {
                 ensure!(!stop.is_asked(), "stopped during a copy, which the next run repeats");
                 announce(output)?;
                 let (key, record) = (Key::at(place, &whole.key), Record::of(whole.kind, whole.deadline_ms));
-                let parts = parts::is_large(&whole).then(|| parts::parts_of(&whole.value)).flatten();
                 let show = |value: Contents<'_>| output.line(&Line::Set { key, record, value: Shown(value) });
-                Contents::of_value(
-                    whole.kind,
-                    parts.as_deref().unwrap_or(std::slice::from_ref(&whole.value)),
-                    show,
-                )?
+                Contents::of_value(whole.kind, &parts::of_record(&whole), show)?
             })?;
             announce(output)?;
         }

@@ -5,7 +5,7 @@
 use std::env;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use tenure_archive::Stored;
 use tenure_collections::{Collection, Lifetime};
@@ -16,10 +16,10 @@ use super::round::Slot;
 use super::state::fence_of;
 use crate::cluster::Cluster;
 use crate::connection::printable;
-use crate::destination::Existing;
+use crate::destination::{Existing, load};
 use crate::pace::Pace;
 use crate::parts;
-use crate::record::{Record, quoted};
+use crate::record::Record;
 use crate::replay::{Mirror, PageChanges, has_pages};
 use crate::writing::{Runs, cluster_time, write};
 
@@ -33,6 +33,8 @@ const MOVED_BYTES: usize = 40 << 20;
 const LIGHT_COLLECTION_BYTES: usize = 128 << 10;
 /// A request that has failed for its work is sent again with no more of them.
 const CAREFUL_COLLECTION_BYTES: usize = 1 << 20;
+/// A staging key's name would take more room than a shorter value.
+const SHORTEST_STAGED: usize = 64;
 const LONGEST_PATCH: usize = 1 << 20;
 /// A collection with fewer entries is written whole, which needs no read.
 const FEWEST_PATCHED: u64 = 256;
@@ -130,67 +132,56 @@ impl Writer<'_> {
         slot: &Slot,
         is_careful: bool,
     ) -> Result<Vec<Request>> {
-        let (mut requests, mut draft) = (Vec::new(), Draft::default());
+        let (mut requests, mut draft, mut staged) = (Vec::new(), Draft::default(), Vec::new());
+        // Staging would then only write everything twice.
+        let must_split = slot.keys.len() > REQUEST_KEYS || slot.bytes > INLINE_BYTES + MOVED_BYTES;
         for (key, stored) in &slot.keys {
-            if draft.keys + 2 > REQUEST_KEYS
+            let is_dear = |draft: &Draft| is_careful && draft.collection_bytes >= CAREFUL_COLLECTION_BYTES;
+            let has_room = |draft: &Draft, bytes| draft.bytes + bytes <= INLINE_BYTES;
+            let is_full = draft.keys + 2 > REQUEST_KEYS
                 || draft.bytes >= REQUEST_BYTES
-                || draft.moved_bytes >= MOVED_BYTES
-            {
+                || draft.moved_bytes >= MOVED_BYTES;
+            let length = stored.as_ref().map_or(0, |stored| stored.bytes.len());
+            if is_full || must_split && (is_dear(&draft) || !has_room(&draft, length)) {
                 requests.push(std::mem::take(&mut draft).finish(number));
             }
             let Some(stored) = stored else {
                 draft.add(key, 0, 0, Body::Delete);
                 continue;
             };
-            let has_room = |draft: &Draft, bytes| draft.bytes + bytes <= INLINE_BYTES;
             let patch = if is_careful { None } else { self.patch(key, stored)? };
-            let body = match patch.filter(|patch| has_room(&draft, patch.0.len())) {
-                Some(patch) => Body::Patch(patch),
-                None => {
-                    let record = self.record(key, stored)?;
-                    let is_dear = is_careful
-                        && is_collection(record.kind)
-                        && draft.collection_bytes >= CAREFUL_COLLECTION_BYTES;
-                    // A staging key's name would take more room than a short value.
-                    let fits = has_room(&draft, record.value.len()) || record.value.len() < 64;
-                    if fits && !is_dear && !parts::is_large(&record) {
-                        Body::Put(record.value)
-                    } else {
-                        draft.moved_bytes += if is_collection(record.kind) { 0 } else { record.value.len() };
-                        self.stage(cluster, number, record)
-                            .with_context(|| format!("cannot write {}", quoted(key)))?
-                    }
-                }
+            if let Some(patch) = patch.filter(|patch| has_room(&draft, patch.0.len())) {
+                draft.add(key, stored.kind, stored.deadline_ms, Body::Patch(patch));
+                continue;
+            }
+            let (record, is_collection) = (self.record(key, stored)?, is_collection(stored.kind));
+            let fits = has_room(&draft, record.value.len()) || record.value.len() < SHORTEST_STAGED;
+            let body = if fits && !(is_collection && is_dear(&draft)) && !parts::is_large(&record) {
+                Body::Put(record.value)
+            } else if let Some(record) = for_staging(cluster, number, record)? {
+                draft.moved_bytes += if is_collection { 0 } else { record.value.len() };
+                Body::Move(staged.push_mut(record).key.clone())
+            } else {
+                Body::Delete
             };
             draft.add(key, stored.kind, stored.deadline_ms, body);
         }
         requests.push(draft.finish(number));
+        for reply in load(cluster, &staged, Existing::Followed, self.pace)? {
+            if let Value::Error(text) = reply {
+                bail!("cannot write slot {number}: {}", printable(&text));
+            }
+        }
         Ok(requests)
     }
+}
 
-    fn stage(&self, cluster: &mut Cluster, slot: u16, record: Record) -> Result<Body> {
-        let (now_ms, is_large) = (cluster_time(cluster)?, parts::is_large(&record));
-        let parts = is_large.then(|| parts::parts_of(&record.value)).flatten();
-        let start = parts.as_ref().and_then(|parts| parts.first()).unwrap_or(&record.value);
-        // A hash whose fields have all expired would leave no staging key.
-        if Lifetime::of(record.kind, None, start).end_ms.is_some_and(|end_ms| end_ms <= now_ms) {
-            return Ok(Body::Delete);
-        }
-        let deadline_ms = now_ms + STAGING_LIFE.as_millis() as u64;
-        let staged = Record { key: parts::staging_key(slot), deadline_ms, ..record };
-        let reply = if is_large {
-            parts::load(cluster, &staged, Existing::Followed, self.pace)?
-        } else {
-            let [kind, deadline_ms] = [staged.kind.into(), deadline_ms].map(|number: u64| number.to_string());
-            let load =
-                [b"TENURE.LOAD", &staged.key[..], kind.as_bytes(), deadline_ms.as_bytes(), &staged.value];
-            write(cluster, &[&staged.key], Runs::AtLeastOnce, |_, _| load.to_vec())?.remove(0)
-        };
-        match reply {
-            Value::Error(text) => bail!(printable(&text)),
-            _ => Ok(Body::Move(staged.key)),
-        }
-    }
+/// `None` for a hash whose fields have all expired, which would leave no staging key.
+fn for_staging(cluster: &mut Cluster, slot: u16, record: Record) -> Result<Option<Record>> {
+    let (now_ms, parts) = (cluster_time(cluster)?, parts::of_record(&record));
+    let has_ended = Lifetime::of(record.kind, None, &parts[0]).end_ms.is_some_and(|end_ms| end_ms <= now_ms);
+    let deadline_ms = now_ms + STAGING_LIFE.as_millis() as u64;
+    Ok((!has_ended).then(|| Record { key: parts::staging_key(slot), deadline_ms, ..record }))
 }
 
 impl Draft {

@@ -1,0 +1,50 @@
+# A feed of changes, and a standby that lasts
+
+## The problem
+
+Tried as a new user would, `export --follow` could not resume. After a break of a minute the standby had to be emptied, which leaves no second copy for hours, and it could hold part of a transaction.
+Nothing could feed billing or analytics. [The archive](archive.md) already had every saved batch, so both [the feed](../docs/changes.md) and [the standby](../docs/standby.md) read only that.
+
+## The roofline
+
+A follower must read and decompress each write once. The standby must also store it once, less whatever a round merges, and each slot that has changed needs one atomic request.
+With 16,384 slots and a commit each second, that is at most 16,384 requests a second while it keeps up, whatever the rate of writes. The lag cannot be under the archive's: a poll each second, a commit each second, and a second that has ended.
+
+## Large collections
+
+Any collection of over about 1 KB has pages, and a batch has only its head and the pages that changed. The costs here are arithmetic.
+
+| Option | Why not, or why |
+|---|---|
+| Name the key, and read it from the first cluster | The first design. The feed would give no saved state, the standby could not be delayed, and both would need that cluster. |
+| Write the pages into the standby as they are | The cheapest. But the standby ends keys and fields by its own clock, and frees their pages. A late renewal would then bring a head with no pages. |
+| Keep all pages, and pass each state on whole | A stream of 100,000 entries that gets 1,000 batches a second would print 100 million entries a second. **Kept for small ones, and as the standby's fallback.** |
+| Keep all pages, and pass on the difference | **Chosen.** Only the pages that were written are compared. |
+
+**Wrong guess.** A changed entry was taken to lie always in a head, a run or a leaf that was written. The collections' model test failed at once: a long value is replaced in its own page, and its entry stays. A written page that nothing else explains now starts a walk of all keys.
+
+The pages are rebuilt from the archive at each start, and only once a change needs them. A database beside the cursor would start sooner, but is a second stored format, and the standby would then depend on one machine's disk.
+
+## Where the standby keeps its place
+
+| Option | Why not, or why |
+|---|---|
+| A cursor key in each slot, watched by its transaction | The first design. `WATCH` cannot be pipelined across slots, so it takes two round trips for each of 16,384. `DBSIZE` would count those keys, also after a promotion. |
+| One position, saved after each round | A restart with a shorter round takes some keys of a slot back, and not others. |
+| One position, and the round's end saved before it (H18) | **Chosen.** It costs one more write for each round. |
+
+The fence (H20) is then only a version, which needs no stored key. Versioning each key, as a restore does, would have doubled the requests, and cannot be atomic.
+That took one new command in two forms. `TENURE.APPLY` reads nothing, as a `SET` does. `TENURE.MERGE` reads the few keys that it patches or moves.
+
+## When a line has been taken
+
+| The cursor is saved once the lines are | What a crash of the consumer loses |
+|---|---|
+| Written to the pipe | Up to 64 KiB in the pipe, and the reader's buffer |
+| Read from the pipe | The reader's buffer |
+| Read, and a later line has been read too (H17) | **Chosen.** Nothing, if it finishes each line before it reads on. Others keep the cursor themselves. |
+
+## Not done: one mechanism
+
+`export --follow` still reads the stored feed (S40). That feed survives any move, while the log can have a gap. After one, an export would have to find the keys that were deleted meanwhile, and Valkey without a cluster cannot list one partition's.
+So serving it from the log needs either that listing or a weaker promise. It is now only the way to leave for another server, and the manual sends standbys here.
