@@ -309,4 +309,25 @@ mod tests {
         let flags = rustix::fs::fcntl_getfl(&files.journal.file).unwrap();
         assert_eq!(flags.bits() as c_int & libc::O_SYNC, O_DSYNC);
     }
+
+    /// S190: a lone piece goes by a plain call, which the kernel counts. Several at once would be one asynchronous call.
+    #[test]
+    fn the_image_is_given_one_segment_at_a_time() {
+        const SEGMENT_BYTES: u64 = 128 << 10;
+        let directory = tempfile::tempdir().unwrap();
+        let files = Files::open(directory.path(), MIB).unwrap();
+        let test = async move {
+            let extents = [0, 2, 4].map(|at| at * SEGMENT_BYTES..(at + 1) * SEGMENT_BYTES);
+            let buffer = Arc::new(Pages::zeroed(MIB as usize).unwrap());
+            // SAFETY: nothing changes the buffer.
+            let excerpts = pieces(&extents).map(|(offset, place)| (offset, unsafe { buffer.excerpt(place) }));
+            files.write_excerpts(Area::Image, excerpts.collect()).await.unwrap();
+            files.write_unsynced(Area::Image, &extents, &buffer).await.unwrap();
+            files.image_writes.run(|_| fs::read_to_string("/proc/thread-self/io").unwrap()).await
+        };
+        let counts = tenure_host::os::block_on(test).unwrap();
+        let calls = counts.lines().find_map(|line| line.strip_prefix("syscw: ")?.parse::<u32>().ok());
+        // Its two answers may each have needed a call to wake this thread.
+        assert!(matches!(calls, Some(6..=8)), "{counts}");
+    }
 }
