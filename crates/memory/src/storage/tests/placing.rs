@@ -237,26 +237,90 @@ fn leads_among_rivals_and_crashes_lose_nothing_that_was_revealed() {
     });
 }
 
+/// The last block of a chunk, so that a placement behind it lies in the next.
+const LEAD: Range<usize> = CHUNK_BYTES - BLOCK_BYTES..CHUNK_BYTES;
+const BEHIND_HEADER: Range<usize> = LEAD.start + HEADER_BYTES..LEAD.end + BLOCK_BYTES;
+
+/// Returns once the placement is synced.
+async fn placed(storage: &Storage, range: Range<usize>, fill: u8) -> Arrival {
+    let bytes = vec![fill; range.len()];
+    let placement = storage.place(&Mutation::new(range.clone(), &bytes)).expect("its blocks are blank");
+    storage.progress.until(|| placement.mutation().is_some()).await;
+    Arrival { range, bytes, placement: Some(placement) }
+}
+
+/// Cuts the power after `work`, and checks every byte.
+fn cut_after(work: impl AsyncFnOnce(&FaultyDisk, &Rc<Model>, &Storage) + 'static) {
+    run(async {
+        let (disk, model) = (new_disk(1), Rc::<Model>::default());
+        boot(&disk, async |storage| work(&disk, &model, storage).await).await.unwrap();
+        disk.lose_power();
+        model.check_all(&disk).await.unwrap();
+    });
+}
+
+impl Model {
+    async fn write_and_settle(self: &Rc<Model>, storage: &Storage, range: Range<usize>, bytes: &[u8]) {
+        self.write(storage, range, bytes).await;
+        self.settle().await;
+    }
+
+    /// Twice, so that a start replays nothing from before.
+    async fn lap_the_journal(self: &Rc<Model>, storage: &Storage) {
+        for _ in 0..2 * LONG_JOURNAL_BYTES / BLOCK_BYTES {
+            self.write_and_settle(storage, SIZE - 9..SIZE, &[]).await;
+        }
+    }
+}
+
+#[test]
+fn a_lead_that_a_start_would_read_is_left_alone() {
+    cut_after(async |_, model, storage| {
+        model.write_and_settle(storage, LEAD, &[1; HEADER_BYTES]).await;
+        model.lap_the_journal(storage).await;
+        model.write_and_settle(storage, LEAD.start..LEAD.start + 9, &[2; 9]).await;
+        drop(placed(storage, BEHIND_HEADER, 3).await);
+    });
+}
+
+#[test]
+fn a_blank_lead_is_left_alone_since_a_rival_could_be_placed_over_it() {
+    cut_after(async |_, model, storage| {
+        model.write_and_settle(storage, LEAD, &[1; HEADER_BYTES]).await;
+        model.write_and_settle(storage, LEAD, &[]).await;
+        let arrival = placed(storage, BEHIND_HEADER, 2).await;
+        drop(placed(storage, LEAD, 3).await);
+        model.admit(storage, arrival, true).await;
+        model.lap_the_journal(storage).await;
+    });
+}
+
+#[test]
+fn a_lead_that_write_back_has_in_flight_is_left_alone() {
+    cut_after(async |disk, model, storage| {
+        model.admit(storage, placed(storage, segment(0), 1).await, true).await;
+        let offset = chunk_offset(0) + LEAD.start as u64;
+        disk.stalled_at.set(Some(offset));
+        model.write_and_settle(storage, LEAD, &[2; HEADER_BYTES]).await;
+        while disk.in_flight(Area::Image).iter().all(|extent| extent.start != offset) {
+            model.write_and_settle(storage, SIZE - 9..SIZE, &[]).await;
+        }
+        model.write_and_settle(storage, LEAD, &[3; HEADER_BYTES]).await;
+        model.admit(storage, placed(storage, BEHIND_HEADER, 4).await, true).await;
+        disk.stalled_at.take();
+        model.lap_the_journal(storage).await;
+    });
+}
+
 #[test]
 fn a_segment_that_is_placed_behind_its_header_leaves_nothing_to_write_back() {
-    run(async {
-        let (disk, model, mut random) = (new_disk(1), Rc::<Model>::default(), ChaCha8Rng::seed_from_u64(0));
-        let work = async |storage: &Storage| {
-            for number in 0..SEGMENTS {
-                model.write(storage, segment(number), &[1; HEADER_BYTES]).await;
-                model.settle().await;
-                model.admit(storage, arrive_behind_header(storage, &mut random, number), true).await;
-            }
-            // Two laps of the journal.
-            for _ in 0..2 * LONG_JOURNAL_BYTES / BLOCK_BYTES {
-                model.write(storage, 0..9, &[]).await;
-                model.settle().await;
-            }
-            assert_eq!(storage.meters.placed_bytes.get(), (SEGMENTS * SEGMENT_BYTES) as u64);
-            assert_eq!(storage.meters.write_back_bytes.get(), 0);
-        };
-        boot(&disk, work).await.unwrap();
-        disk.tear_all_unsynced();
-        model.check_all(&disk).await.unwrap();
+    cut_after(async |_, model, storage| {
+        for Range { start, end } in (0..SEGMENTS).map(segment) {
+            model.write_and_settle(storage, start..end, &[1; HEADER_BYTES]).await;
+            model.admit(storage, placed(storage, start + HEADER_BYTES..end, 2).await, true).await;
+        }
+        model.lap_the_journal(storage).await;
+        assert_eq!(storage.meters.placed_bytes.get(), (SEGMENTS * SEGMENT_BYTES) as u64);
+        assert_eq!(storage.meters.write_back_bytes.get(), 0);
     });
 }
