@@ -88,7 +88,8 @@ pub async fn serve<O: Operation>(store: Store<O>, stream: &Stream) {
             }
         }
     };
-    tracing::debug!("a receiver's line has ended: {}", outbox.carry(stream, reading).await);
+    let failure = outbox.carry(stream, reading).await;
+    tracing::debug!("a receiver's line has ended: {failure}");
 }
 
 /// A receiver's ends.
