@@ -18,7 +18,6 @@ use crate::dice::Dice;
 use crate::world::{MachineId, Weather};
 pub use phase::Phase;
 
-const PARTITIONS: u32 = 256;
 const KEYS: usize = 16_384;
 const FEWEST_NODES: usize = 4;
 const MOST_NODES: usize = 16;
@@ -34,6 +33,12 @@ pub struct Evening {
     /// The load, as a rough percentage of what the fleet could serve
     #[arg(long, default_value_t = Evening::USUAL.load, value_parser = value_parser!(u32).range(1..=300))]
     pub load: u32,
+    /// With 2,048, a node has about as many as in a full-size fleet
+    #[arg(long, default_value_t = Evening::USUAL.partitions, value_parser = value_parser!(u32).range(64..=4096))]
+    pub partitions: u32,
+    /// Requests cost the slowest compute node this many percent more than the fastest. The others lie evenly between
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(..=900))]
+    pub uneven: u64,
     /// Each compute node is stopped for this percentage of its time, in spells of about 30 ms
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=90))]
     pub withheld: u32,
@@ -55,6 +60,9 @@ pub struct Evening {
     /// The peak has no faults, and lasts into the night
     #[arg(long, conflicts_with_all = ["loses_a_zone", "burst"])]
     pub stays_at_peak: bool,
+    /// The fleet only grows and shrinks
+    #[arg(long, conflicts_with_all = ["loses_a_zone", "stays_at_peak", "burst"])]
+    pub has_no_faults: bool,
     /// Each memory node moves at most this many kilobytes a second, in and out together
     #[arg(long, value_parser = value_parser!(u64).range(100..))]
     pub member_rate: Option<u64>,
@@ -78,6 +86,8 @@ impl Evening {
     pub const USUAL: Evening = Evening {
         weight: 50,
         load: 50,
+        partitions: 256,
+        uneven: 0,
         withheld: 0,
         withheld_from_pool: 0,
         pool_delay_us: 0,
@@ -85,6 +95,7 @@ impl Evening {
         peak_seconds: 3,
         loses_a_zone: false,
         stays_at_peak: false,
+        has_no_faults: false,
         member_rate: None,
         burst: None,
         hot_rate: None,
@@ -103,19 +114,28 @@ impl Evening {
         let segment_bytes = 8 << 10;
         setup.theme = Theme::Evening(self);
         setup.pool = tenure_pool::Options {
-            partitions: Some(PARTITIONS),
+            partitions: Some(self.partitions),
             segment_bytes: Some(segment_bytes),
             cells: Some(64),
             zones: ZONES.repeat(2).into_iter().map(str::to_owned).collect(),
             member_limit: 8,
             ..Default::default()
         };
-        (setup.members, setup.member_bytes) = (6, FIXED_BYTES + 4096 * u64::from(segment_bytes));
+        let segments = 4096.max(8 * u64::from(self.partitions));
+        (setup.members, setup.member_bytes) = (6, FIXED_BYTES + segments * u64::from(segment_bytes));
         (setup.journal_bytes, setup.disk_latency) = (4 << 20, Duration::from_micros(300));
         (setup.compute_nodes, setup.most_compute_nodes, setup.most_threads) = (FEWEST_NODES, MOST_NODES, 1);
         (setup.cache_bytes, setup.cache_policy) = (48 << 10, Policy::Adaptive);
         (setup.busy_groups, setup.wall_skew_ms) = (KEYS, 0);
         setup.weather = Weather::steady(Duration::from_micros(100));
+    }
+
+    /// That of the compute node which was started after so many others. Any four in a row have about the usual mean speed.
+    fn weight_of(self, earlier: usize) -> u64 {
+        const GOLDEN: f64 = 0.618;
+        let slowest = 100.0 / (100 + self.uneven) as f64;
+        let speed = 1.0 - (1.0 - slowest) * (earlier as f64 * GOLDEN).fract();
+        (self.weight as f64 * (1.0 + slowest) / 2.0 / speed).round() as u64
     }
 
     fn requests_per_second(self, nodes: usize, load: u32) -> f64 {

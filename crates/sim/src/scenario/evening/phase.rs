@@ -17,6 +17,8 @@ pub struct Phase {
     pub takeovers: u64,
     /// The partitions of the nodes that went, or an even share for each that came.
     pub necessary_moves: u64,
+    /// Until nine tenths as many had been made, or else just over its whole span.
+    pub moving_time: Duration,
     /// At its end, every node that should serve had partitions, and no other had any.
     pub is_dealt: bool,
     /// Those that came due in it, however much later they ended.
@@ -35,7 +37,7 @@ pub struct Phase {
 }
 
 impl Phase {
-    pub const HEADINGS: &str = "phase       s nodes  moves needed  taken requests  answers   late failed  p99 ms  max ms  \
+    pub const HEADINGS: &str = "phase       s nodes  moves needed  in s  taken requests  answers   late failed  p99 ms  max ms  \
         pool B/req  CPU % mean most";
 
     pub(super) fn count(&mut self, fates: &[Fate]) {
@@ -56,7 +58,8 @@ impl fmt::Display for Phase {
         let Phase { name, nodes, moves, necessary_moves, takeovers, requests, answers, late, failed, .. } =
             self;
         let seconds = (self.span.end - self.span.start).as_secs();
-        write!(row, "{name:<10} {seconds:2} {nodes:5} {moves:6} {necessary_moves:6} {takeovers:6} ")?;
+        write!(row, "{name:<10} {seconds:2} {nodes:5} {moves:6} {necessary_moves:6} ")?;
+        write!(row, "{:5.1} {takeovers:6} ", self.moving_time.as_secs_f64())?;
         let [p99, longest] = [self.p99, self.longest_wait].map(|wait| wait.as_secs_f64() * 1000.0);
         write!(row, "{requests:8} {answers:8} {late:6} {failed:6} {p99:7.1} {longest:7.0} ")?;
         let bytes = self.pool_bytes / (*requests).max(1) as u64;

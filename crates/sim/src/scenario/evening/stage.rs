@@ -20,6 +20,8 @@ const PERSISTENCE: Duration = Duration::from_secs(5);
 const RAMP: u32 = 2;
 /// For the moves that follow an event. Only a planner that never rests takes so long.
 const LONGEST_PHASE: u32 = 12;
+/// At the count of moves, each second.
+const LOOKS: u32 = 10;
 const SECOND: Duration = Duration::from_secs(1);
 
 pub(super) struct Stage {
@@ -67,7 +69,7 @@ impl Stage {
             cluster.world.network.move_away(node.machine, Duration::from_micros(evening.pool_delay_us) / 2);
             node.process.borrow().iter().for_each(|it| self.charge(it, costs, evening.withheld_from_pool));
         }
-        self.admit(cluster.compute_nodes());
+        self.admit(0);
         self.ramp_to(FEWEST_NODES);
         sleep((RAMP + 1) * SECOND).await;
         self.watch("afternoon", 2..=2).await;
@@ -82,7 +84,10 @@ impl Stage {
                 self.watch("growth", RAMP + 2..=LONGEST_PHASE).await;
                 self.watch("peak", evening.peak_seconds..=evening.peak_seconds).await;
                 if !evening.stays_at_peak {
-                    self.fail_and_shrink().await;
+                    if !evening.has_no_faults {
+                        self.fail().await;
+                    }
+                    self.shrink().await;
                 }
             }
         }
@@ -97,7 +102,7 @@ impl Stage {
         self.watch("recovery", 3..=3).await;
     }
 
-    async fn fail_and_shrink(&self) {
+    async fn fail(&self) {
         let (cluster, world, evening) = (&self.cluster, &self.cluster.world, self.evening);
         self.take_any().process.kill(world, Death::Kill);
         self.watch("kill", 2..=LONGEST_PHASE).await;
@@ -114,10 +119,12 @@ impl Stage {
             let lost = self.present.borrow_mut().extract_if(.., is_there).collect();
             self.stop_for_a_while(lost, seconds, ["zone lost", "zone back"]).await;
         }
+    }
 
+    async fn shrink(&self) {
         self.ramp_to(FEWEST_NODES);
         self.watch("ebb", RAMP..=RAMP).await;
-        (FEWEST_NODES..MOST_NODES).for_each(|_| self.take_any().leave(world));
+        (FEWEST_NODES..MOST_NODES).for_each(|_| self.take_any().leave(&self.cluster.world));
         self.watch("shrink", 2..=LONGEST_PHASE).await;
     }
 
@@ -139,16 +146,17 @@ impl Stage {
         spawn(async move { process.withhold_processor(&world, withheld_percent, WITHHELD_SPELL).await });
     }
 
-    fn admit(&self, nodes: Vec<Rc<ComputeNode>>) {
-        let Evening { weight, withheld, .. } = self.evening;
-        nodes.iter().for_each(|node| self.charge(&node.process, Costs::weighing(weight), withheld));
-        self.present.borrow_mut().extend(nodes);
+    fn admit(&self, first: usize) {
+        for (earlier, node) in self.cluster.compute_nodes().into_iter().enumerate().skip(first) {
+            self.charge(&node.process, Costs::weighing(self.evening.weight_of(earlier)), self.evening.withheld);
+            self.present.borrow_mut().push(node);
+        }
     }
 
     pub fn start_nodes(&self, count: usize) {
         let before = self.cluster.compute_nodes().len();
         (0..count).for_each(|_| self.cluster.start_compute_node(None));
-        self.admit(self.cluster.compute_nodes().split_off(before));
+        self.admit(before);
     }
 
     fn take_any(&self) -> Rc<ComputeNode> {
@@ -192,11 +200,14 @@ impl Stage {
         let running =
             || Vec::from_iter(self.present.borrow().iter().map(|it| it.process.time_running(world)));
         let (began, before, necessary_moves) = (world.now(), counts(), self.necessary_moves());
-        let mut ran_before = Vec::new();
+        let (mut ran_before, mut progress) = (Vec::new(), Vec::new());
         for second in 1..=*seconds.end() {
             let moves_before = moves();
             ran_before = running();
-            sleep(SECOND).await;
+            for _ in 0..LOOKS {
+                sleep(SECOND / LOOKS).await;
+                progress.push(moves() - before[0]);
+            }
             if seconds.contains(&second) && moves() == moves_before && self.necessary_moves() == 0 {
                 break;
             }
@@ -205,6 +216,7 @@ impl Stage {
         let (percents, after) =
             (Vec::from_iter(running().into_iter().zip(ran_before).map(percent)), counts());
         let [moves, takeovers, pool_bytes] = std::array::from_fn(|at| after[at] - before[at]);
+        let looks = progress.partition_point(|&moves| 10 * moves < 9 * necessary_moves);
         cluster.phases.borrow_mut().push(Phase {
             name,
             span: began..world.now(),
@@ -212,6 +224,7 @@ impl Stage {
             moves,
             takeovers,
             necessary_moves,
+            moving_time: SECOND / LOOKS * (looks as u32 + u32::from(necessary_moves > 0)),
             is_dealt: self.necessary_moves() == 0,
             pool_bytes,
             mean_running_percent: percents.iter().sum::<u32>() / percents.len() as u32,
