@@ -111,6 +111,7 @@ struct Pipe {
 struct State {
     /// In nanoseconds.
     distances: BTreeMap<MachineId, u64>,
+    jitters: BTreeMap<MachineId, u64>,
     pipes: Vec<Pipe>,
     /// For each address, the threads that listen there and the connections that each has yet to accept.
     listeners: BTreeMap<String, BTreeMap<Endpoint, VecDeque<PipeId>>>,
@@ -146,6 +147,11 @@ impl Network {
     /// From now on, each packet to or from the machine takes this much longer.
     pub fn move_away(&self, machine: MachineId, delay: Duration) {
         self.state.borrow_mut().distances.insert(machine, delay.as_nanos() as u64);
+    }
+
+    /// And each is later still, at random, by this much in the mean. One in a hundred is by seven times as much.
+    pub fn jitter(&self, machine: MachineId, mean: Duration) {
+        self.state.borrow_mut().jitters.insert(machine, mean.as_nanos() as u64);
     }
 
     pub fn spoil(&self, world: &World, one: MachineId, other: MachineId, link: BadLink) {
@@ -380,7 +386,11 @@ impl State {
         let latency = if spikes { world.dice.magnitude(latency_ns..=LONGEST_SPIKE_NS) } else { latency_ns };
         let pipe = &mut self.pipes[id];
         let distance: u64 = [pipe.from, pipe.to].iter().filter_map(|end| self.distances.get(end)).sum();
-        let time = world.own_time() + distance + world.dice.between(latency / 2..=latency);
+        let jitter = match [pipe.from, pipe.to].iter().filter_map(|end| self.jitters.get(end)).sum() {
+            0 => 0,
+            mean @ 1_u64.. => (mean as f64 * (-world.dice.fraction().ln()).powf(1.5) / 1.33) as u64,
+        };
+        let time = world.own_time() + distance + jitter + world.dice.between(latency / 2..=latency);
         if let Some(link) = self.bad_links.get(&(pipe.from.min(pipe.to), pipe.from.max(pipe.to)))
             && pipe.held_until <= world.now.get()
         {

@@ -48,6 +48,9 @@ pub struct Evening {
     /// Added to each round trip to the pool
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(..=50_000))]
     pub pool_delay_us: u64,
+    /// Added to it at random, in the mean, with a long tail
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(..=50_000))]
+    pub pool_jitter_us: u64,
     /// How long a client waits for a reply before it closes the connection and tries again
     #[arg(long, default_value_t = Evening::USUAL.patience_ms, value_parser = value_parser!(u64).range(10..=5000))]
     pub patience_ms: u64,
@@ -91,6 +94,7 @@ impl Evening {
         withheld: 0,
         withheld_from_pool: 0,
         pool_delay_us: 0,
+        pool_jitter_us: 0,
         patience_ms: 1000,
         peak_seconds: 3,
         loses_a_zone: false,

@@ -53,10 +53,15 @@ impl Cluster {
             sleep(PROMPT).await;
         }
         self.phases.borrow_mut().iter_mut().for_each(|phase| phase.count(&crowd.fates.borrow()));
-        self.memory_nodes()
-            .iter()
-            .for_each(|node| self.world.network.move_away(node.machine, Duration::ZERO));
+        self.place_the_pool(Evening::USUAL);
         self.survives_a_blackout().await
+    }
+
+    fn place_the_pool(&self, evening: Evening) {
+        for node in self.memory_nodes() {
+            self.world.network.move_away(node.machine, Duration::from_micros(evening.pool_delay_us) / 2);
+            self.world.network.jitter(node.machine, Duration::from_micros(evening.pool_jitter_us) / 2);
+        }
     }
 }
 
@@ -65,8 +70,8 @@ impl Stage {
         let (cluster, evening) = (&self.cluster, self.evening);
         let mut costs = Costs::weighing(evening.weight);
         costs.kibibyte = evening.member_rate.map_or(costs.kibibyte, |kilobytes| 1_024_000_000 / kilobytes);
+        cluster.place_the_pool(evening);
         for node in cluster.memory_nodes() {
-            cluster.world.network.move_away(node.machine, Duration::from_micros(evening.pool_delay_us) / 2);
             node.process.borrow().iter().for_each(|it| self.charge(it, costs, evening.withheld_from_pool));
         }
         self.admit(0);
