@@ -1,25 +1,44 @@
 //! M2: how many partitions this worker has room to receive at once. Pure.
 //!
-//! Only the receiver knows what a move costs it, and nothing else limits how long one may take. Moves that are slow
-//! because they crowd one another or the requests need fewer at a time. Those that are slow because the pool is far away
-//! need more. So a move counts as slow only if its loading took far longer than its round trips should. The wait for the
-//! giver does not count: one that is overloaded needs relief all the sooner.
+//! Nothing else limits how long a move may take. Moves that are slow because they crowd a link need fewer at a time. Those
+//! that are slow because the pool is far away, or because requests queue everywhere, need more. Their time cannot tell
+//! which, but the worker's other traffic can: links that carry far more than the moves are not crowded by them. So the
+//! room is as many as would load in a moment, or as all that traffic amounts to in one, whichever is more.
+//! The wait for the giver does not count: one that is overloaded needs relief all the sooner.
 
 use std::time::Duration;
 
-use tenure_host::Instant;
+use tenure_host::{Instant, hooks};
 
-pub const FIRST_ROOM: u8 = 1;
-const MOST_ROOM: u8 = 32;
-const SLOW: Duration = Duration::from_millis(250);
-/// Loading takes under half as many, one after another.
+pub const FIRST_ROOM: u8 = 2;
+pub const MOST_ROOM: u8 = 128;
+/// The longest that loading should take...
+const MOMENT: Duration = Duration::from_millis(250);
+/// ...unless the pool is so far away that this many round trips take longer. Loading takes under half as many.
 const ROUND_TRIPS: u32 = 24;
+/// What a move costs besides its loading: looks at the seats, and the first misses and appends.
+const OTHER_BYTES: u64 = 16 << 10;
+/// One move is a small sample, so it adds no more than this, and takes away no more than half.
+const MOST_GROWTH: u8 = 7;
 /// A worker that could not receive a partition has no room for this long, so that its moves go elsewhere. Each failure
 /// in a row adds as much again, or a few such workers could pass a partition round among them for ever.
 const REST: Duration = Duration::from_secs(3);
 const MOST_RESTS: u32 = 5;
 /// Later moves may meet quite another load.
 const MEMORY: Duration = Duration::from_secs(10);
+
+/// How a partition was loaded.
+#[derive(Clone, Copy)]
+pub struct Loading {
+    pub took: Duration,
+    /// The pool's, when nothing queues.
+    pub round_trip: Duration,
+    pub bytes: u64,
+    /// How many moves were under way, with this one.
+    pub moves: usize,
+    /// All that the worker exchanged with the pool meanwhile.
+    pub traffic: u64,
+}
 
 #[derive(Clone, Copy, Default)]
 pub struct Intake {
@@ -33,14 +52,16 @@ impl Intake {
         if now < self.holds_until { self.room } else { FIRST_ROOM }
     }
 
-    /// `round_trip` is the pool's when nothing queues.
-    pub fn after_arrival(self, took: Duration, round_trip: Duration, now: Instant) -> Intake {
+    pub fn after_arrival(self, loading: Loading, now: Instant) -> Intake {
+        let Loading { took, round_trip, bytes, moves, traffic } = loading;
+        let by_time = moves as f64 * MOMENT.max(ROUND_TRIPS * round_trip).div_duration_f64(took);
+        let by_bytes = traffic as f64 / (bytes + OTHER_BYTES) as f64 * MOMENT.div_duration_f64(took);
+        let wanted = if hooks::sabotaged("steering: M2") { by_time } else { by_time.max(by_bytes) };
         let room = match self.room(now) {
             0 => return self,
-            room if took < SLOW.max(ROUND_TRIPS * round_trip) => room + 1,
-            room => room / 2,
+            room => (wanted as u8).clamp(room / 2, room + MOST_GROWTH),
         };
-        Intake { room: room.clamp(FIRST_ROOM, MOST_ROOM), failures: 0, holds_until: now + MEMORY }
+        Intake { room: room.clamp(1, MOST_ROOM), failures: 0, holds_until: now + MEMORY }
     }
 
     pub fn after_failure(self, now: Instant) -> Intake {
@@ -56,23 +77,43 @@ impl Intake {
 mod tests {
     use super::*;
 
-    /// The most room in the later of many rounds of moves, which take `millis(how many there are)`.
-    fn room(round_trip_ms: u64, millis: impl Fn(u64) -> u64) -> u8 {
+    /// The room in each of twenty rounds of moves, which take `millis(how many there are)`. Each reads 100 KB.
+    fn rooms(round_trip_ms: u64, clients_kb_a_second: u64, millis: impl Fn(u64) -> u64) -> Vec<u8> {
         let (mut intake, mut now) = (Intake::default(), Instant(0));
         let mut round = || {
             let moves = intake.room(now);
-            let [took, round_trip] = [millis(moves.into()), round_trip_ms].map(Duration::from_millis);
+            let ms = millis(moves.into());
+            let [took, round_trip] = [ms, round_trip_ms].map(Duration::from_millis);
+            let traffic = 100_000 * u64::from(moves) + clients_kb_a_second * ms;
+            let loading = Loading { took, round_trip, bytes: 100_000, moves: moves.into(), traffic };
             now = now + took;
-            (0..moves).for_each(|_| intake = intake.after_arrival(took, round_trip, now));
+            (0..moves).for_each(|_| intake = intake.after_arrival(loading, now));
             moves
         };
-        (0..20).map(|_| round()).skip(10).max().unwrap()
+        (0..20).map(|_| round()).collect()
     }
 
     #[test]
     fn a_distant_pool_gets_many_moves_at_once_and_a_narrow_link_few() {
-        assert_eq!(room(150, |_| 2000), MOST_ROOM);
-        assert_eq!([50, 700, 20_000].map(|each| room(1, |moves| each * moves)), [8, 1, 1]);
+        assert_eq!(rooms(150, 0, |_| 2000)[19], MOST_ROOM);
+        assert_eq!(rooms(8, 0, |_| 60)[3], MOST_ROOM);
+        let most = |each| rooms(1, 50, |moves| each * moves).into_iter().skip(10).max().unwrap();
+        assert_eq!([50, 700, 20_000].map(most), [5, 1, 1]);
+    }
+
+    #[test]
+    fn moves_that_are_slow_among_many_requests_go_on() {
+        assert!(rooms(3, 10_000, |_| 700)[19] >= 25);
+    }
+
+    #[test]
+    fn moves_do_not_flood_a_link_that_requests_nearly_fill() {
+        assert!(rooms(1, 900, |moves| 1000 * moves)[19] <= 2);
+    }
+
+    #[test]
+    fn blaming_moves_for_any_slowness_is_noticed() {
+        crate::testing::assert_noticed("M2", moves_that_are_slow_among_many_requests_go_on);
     }
 
     #[test]

@@ -127,7 +127,7 @@ pub struct Meter {
     is_shifting: bool,
 }
 
-fn pool_bytes(pool: &Pool) -> u64 {
+pub fn pool_bytes(pool: &Pool) -> u64 {
     pool.traffic().bytes_in.get() + pool.traffic().bytes_out.get()
 }
 

@@ -10,7 +10,8 @@ use tenure_partition::Intent;
 use tenure_pool::PartitionId;
 
 use crate::holder::Holder;
-use crate::intake::Intake;
+use crate::intake::{Intake, Loading};
+use crate::meter::pool_bytes;
 use crate::plan::Placement;
 use crate::shared::{Shared, Stats};
 use crate::succession::timing::OUT_OF_REACH;
@@ -138,7 +139,10 @@ impl<H: Holder> Mover<H> {
         let is_leaving = shared.heartbeat.state() == State::Leaving;
         self.review_leftovers();
         let room = self.intake.get().room(now());
-        shared.heartbeat.report.borrow_mut().room = room;
+        if std::mem::replace(&mut shared.heartbeat.report.borrow_mut().room, room) < room {
+            shared.has_news.set(true);
+        }
+        let mut receiving = self.receiving();
         if shared.releasing.get() {
             held.iter().for_each(|&partition| self.start(partition, Duty::Release));
         } else {
@@ -149,9 +153,10 @@ impl<H: Holder> Mover<H> {
                     (Duty::HandOver, Local::Absent) if self.attempts.borrow().contains_key(&partition) => {}
                     (Duty::HandOver | Duty::Hold, Local::Absent) => disagree(partition),
                     (Duty::Receive, Local::Absent)
-                        if !is_leaving && self.receiving() < room.into() && self.can_receive(partition) =>
+                        if !is_leaving && receiving < room.into() && self.can_receive(partition) =>
                     {
-                        self.start(partition, duty)
+                        self.start(partition, duty);
+                        receiving += usize::from(self.is_receiving(partition));
                     }
                     _ => {}
                 }
@@ -299,9 +304,10 @@ impl<H: Holder> Mover<H> {
                 tracing::info!(partition, epoch, from_cell, from, took_ms, ?cause, "took over a partition");
             }
             Duty::Receive => {
-                let (began, loaded_at) = (now(), OnceCell::new());
+                let (began, bytes_before, loaded) = (now(), pool_bytes(&shared.pool), OnceCell::new());
+                let measure = || (began.elapsed(), self.receiving(), pool_bytes(&shared.pool) - bytes_before);
                 let intent = || {
-                    loaded_at.get_or_init(now);
+                    loaded.get_or_init(measure);
                     match () {
                         () if !self.can_receive(partition) => Intent::Abandon,
                         () if self.is_planned_here(partition) => Intent::Receive,
@@ -309,11 +315,9 @@ impl<H: Holder> Mover<H> {
                     }
                 };
                 let bytes = holder.receive(partition, OFFER_LIFE, intent).await.map_err(text)?;
-                let took = *loaded_at.get_or_init(now) - began;
-                self.intake.update(|intake| intake.after_arrival(took, shared.round_trip.get(), now()));
-                let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
-                let mean = &mut shared.heartbeat.report.borrow_mut().bytes_per_move;
-                *mean = if *mean == 0 { bytes } else { *mean - *mean / 8 + bytes / 8 };
+                let (took, moves, traffic) = *loaded.get_or_init(measure);
+                let loading = Loading { took, round_trip: shared.round_trip.get(), bytes, moves, traffic };
+                self.intake.update(|intake| intake.after_arrival(loading, now()));
                 shared.stats.update(|stats| Stats { moves_in: stats.moves_in + 1, ..stats });
                 tracing::debug!(partition, bytes, "received a partition");
             }

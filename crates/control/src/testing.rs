@@ -1,7 +1,9 @@
-//! A pool for tests of the stored structures.
+//! A pool for tests of the stored structures, and a check of tests.
 
 use std::convert::Infallible;
+use std::rc::Rc;
 
+use tenure_host::hooks::{Observer, observe};
 use tenure_memory::testing::TestNode;
 use tenure_pool::{Options, Pool};
 use tenure_verbs::Secrets;
@@ -34,4 +36,30 @@ pub fn with_members_and_cells(
         test(Pool::open(&addresses, &secrets).await.unwrap(), &mut nodes).await;
     })
     .unwrap();
+}
+
+struct Saboteur(&'static str);
+
+impl Observer for Saboteur {
+    fn sabotaged(&self, rule: &'static str) -> bool {
+        rule.strip_prefix("steering: ") == Some(self.0)
+    }
+
+    fn probe(&self, _: &'static str) {}
+
+    fn is_near_limit(&self, _: &'static str) -> bool {
+        false
+    }
+
+    fn provoke(&self, _: &'static str) -> bool {
+        false
+    }
+}
+
+/// That `test` fails while `rule` is broken.
+pub fn assert_noticed(rule: &'static str, test: fn()) {
+    observe(Some(Rc::new(Saboteur(rule))));
+    let outcome = std::panic::catch_unwind(test);
+    observe(None);
+    assert!(outcome.is_err() || !tenure_host::hooks::ENABLED, "breaking {rule} was not noticed");
 }

@@ -13,8 +13,9 @@ pub fn is_milestone(probe: &str) -> bool {
     ["settle:", "cut:", "bridge:", "repair:"].iter().any(|area| probe.starts_with(area))
 }
 
+/// Breaking a rule of steering costs only moves or time, so the tests that count those break it.
 pub fn sabotages() -> io::Result<BTreeSet<String>> {
-    arguments_of("sabotaged(")
+    Ok(arguments_of("sabotaged(")?.into_iter().filter(|rule| !rule.starts_with("steering: ")).collect())
 }
 
 fn arguments_of(call: &str) -> io::Result<BTreeSet<String>> {

@@ -1,6 +1,7 @@
 //! What holds of a loaded fleet that grows, fails and shrinks. journal/simulated-processor.md has the figures behind the bounds.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
+use std::time::Duration;
 
 use tenure_sim::{Evening, EveningReport, Phase, run_seeds};
 
@@ -69,15 +70,58 @@ fn slow_takeovers_from_a_lost_zone_depose_no_survivor() {
         loses_a_zone: true,
         ..Evening::USUAL
     };
-    let mut outcomes = Vec::new();
+    let reports = play(evening, 0..3);
+    assert_eq!(Vec::from_iter(reports.iter().map(|it| it.takeovers_from_the_healthy)), [0; 3]);
+}
+
+/// As on rented machines: their speeds differ threefold, and round trips have a long tail.
+const RENTED: Evening =
+    Evening { weight: 200, uneven: 200, pool_delay_us: 2600, patience_ms: 5000, ..Evening::USUAL };
+
+/// M2, M30: it took 7.7 and 10.1 s while each slow move halved its receiver's room.
+#[test]
+fn many_partitions_move_in_seconds_though_each_move_is_slow() {
+    let evening = Evening {
+        partitions: 2048,
+        pool_jitter_us: 20_000,
+        withheld: 15,
+        load: 30,
+        peak_seconds: 1,
+        has_no_faults: true,
+        ..RENTED
+    };
+    for phase in &play(evening, 0..1)[0].phases {
+        assert!(phase.failed == 0 && phase.moving_time < Duration::from_secs(6), "{phase}");
+    }
+}
+
+/// M7, M31: the slowest nodes kept clients waiting for over 4 s, however long the peak lasted.
+#[test]
+fn a_fleet_of_unequal_nodes_that_is_overloaded_becomes_level() {
+    let evening = Evening {
+        partitions: 1024,
+        pool_jitter_us: 12_000,
+        load: 80,
+        peak_seconds: 10,
+        stays_at_peak: true,
+        ..RENTED
+    };
+    let night = play(evening, 0..1)[0].phases.last().cloned().unwrap();
+    assert!(night.failed == 0 && night.p99 < Duration::from_secs(1), "{night}");
+}
+
+/// Side by side. Every answer must be right.
+fn play(evening: Evening, seeds: Range<u64>) -> Vec<EveningReport> {
+    let mut reports = Vec::new();
     run_seeds(
-        0..3,
-        3,
+        seeds.clone(),
+        seeds.count(),
         |seed| evening.simulate(seed, false),
         |report| {
-            outcomes.push((report.verdict, report.takeovers_from_the_healthy));
+            assert_eq!(report.verdict, Ok(()));
+            reports.push(report);
             ControlFlow::Continue(())
         },
     );
-    assert_eq!(outcomes, vec![(Ok(()), 0); 3]);
+    reports
 }

@@ -96,6 +96,7 @@ impl<O: Operation> Ownership<O> {
         let is_unable = is_old(self.able_tick.get()) && (has_silent_link || self.partition.get().is_some());
         (is_unable || is_held_up)
             && match self.fenced() {
+                _ if hooks::sabotaged("steering: M14") => true,
                 Some(partition) => partition.needs_unheard_member(),
                 None => self.shared.site.may_need_unheard_member(self.id),
             }

@@ -79,6 +79,9 @@ impl Marks {
     /// M15: covers none of `held` but those among `partitions`. If that takes too many runs, each `turn` has others.
     /// Both lists are in order.
     pub fn sparing(partitions: &[PartitionId], held: &[PartitionId], turn: usize) -> Marks {
+        if tenure_host::hooks::sabotaged("steering: M15") {
+            return Marks::of(partitions.iter().copied());
+        }
         let held_up_to = |end: PartitionId| held.partition_point(|&at| at < end);
         let runs =
             Vec::from_iter(partitions.chunk_by(|&last, &next| held_up_to(next) <= held_up_to(last + 1)));
@@ -257,6 +260,11 @@ mod tests {
         assert_eq!(covered(0), [0, 1, 2, 4, 7, 8]);
         assert_eq!(covered(1), [0, 1, 2, 7, 8, 10]);
         assert!(Marks::sparing(&[], &[1], 5).is_empty());
+    }
+
+    #[test]
+    fn marks_that_cover_what_is_served_are_noticed() {
+        crate::testing::assert_noticed("M15", sparing_marks_take_turns_and_cover_nothing_that_is_served);
     }
 
     #[test]

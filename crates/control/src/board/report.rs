@@ -131,7 +131,7 @@ pub struct Report {
     pub partitions: u32,
     pub requests_per_second: u32,
     pub pool_bytes_per_second: u64,
-    /// What receiving a partition has lately read from the pool. Zero if it has received none.
+    /// Always one, so that a planner of 513b6629 holds no move back for its bytes.
     pub bytes_per_move: u32,
     /// M2: how many partitions it would be receiving at once. None if it has just failed to.
     pub room: u8,
@@ -177,7 +177,7 @@ impl Report {
             partitions: 0,
             requests_per_second: 0,
             pool_bytes_per_second: 0,
-            bytes_per_move: 0,
+            bytes_per_move: 1,
             room: FIRST_ROOM,
             lateness_ms: 0,
             effort: Effort::default(),
@@ -238,7 +238,6 @@ impl Report {
             && shorter.busy_slots.pop().is_none()
         {
             (shorter.bars, shorter.far, shorter.promptness, shorter.slow_member) = Default::default();
-            shorter.bytes_per_move = 0;
             shorter.pool_bytes_per_second = self.pool_bytes_per_second.min(u32::MAX.into());
             assert_ne!(shorter, *self, "the other fields are bounded");
         }
@@ -260,7 +259,6 @@ pub(crate) mod tests {
             partitions: 16384,
             requests_per_second: u32::MAX,
             pool_bytes_per_second: u64::MAX,
-            bytes_per_move: u32::MAX,
             lateness_ms: u16::MAX,
             busy_slots: vec![(16383, u32::MAX); LIST_LIMIT],
             disputes: vec![Dispute { partitions: 16383..16384, is_here: true }; LIST_LIMIT],

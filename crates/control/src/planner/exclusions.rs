@@ -32,15 +32,17 @@ impl Exclusions {
         lateness.sort_unstable();
         let usual = lateness.get(lateness.len().saturating_sub(1) / 4).copied().unwrap_or(0);
         // A worker that is late because it has too much must stay with those who are balanced.
-        let total: u64 = reports.clone().map(|report| u64::from(report.requests_per_second)).sum();
-        let is_overloaded = |report: &Report| {
-            report.effort.is_strained()
-                && u64::from(report.requests_per_second) * lateness.len() as u64 > total
+        let has_much = |report: &Report, of: fn(&Report) -> u32| {
+            u64::from(of(report)) * lateness.len() as u64 > reports.clone().map(|it| u64::from(of(it))).sum()
+        };
+        let is_overloaded = |it: &Report| {
+            it.effort.is_strained()
+                && (has_much(it, |it| it.requests_per_second) || has_much(it, |it| it.partitions))
         };
         let is_late = |it: &Report| it.lateness_ms > usual.saturating_add(LATER_MS) && !is_overloaded(it);
         let given_up = reports.clone().filter(|it| it.room == 0).map(|it| it.identity.process);
         let failed = BTreeSet::from_iter(given_up.chain(self.failed_at.keys().copied()));
-        let unfit = reports.filter(|it| failed.contains(&it.identity.process) || is_late(it));
+        let unfit = reports.clone().filter(|it| failed.contains(&it.identity.process) || is_late(it));
         self.excluded = unfit.map(|report| report.identity.node).collect();
     }
 

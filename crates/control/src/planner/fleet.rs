@@ -59,6 +59,13 @@ impl Fleet {
         (0..self.roles.len() as CellId).filter(|&cell| self.stays(cell))
     }
 
+    /// Whether some worker has begun to join, become a member or begun to leave. Failures do not count.
+    pub fn has_news_of_the_living(&self, before: &Fleet) -> bool {
+        let part = |fleet: &Fleet, cell| (fleet.stays(cell), fleet.is_member(cell));
+        (0..self.roles.len() as CellId)
+            .any(|cell| self.is_alive(cell) && part(self, cell) != part(before, cell))
+    }
+
     /// The cell of each bin.
     pub fn receivers(&self) -> &[CellId] {
         &self.receivers

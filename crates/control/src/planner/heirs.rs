@@ -9,6 +9,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
+use tenure_host::hooks;
 use tenure_pool::PartitionId;
 
 use super::balance::Bin;
@@ -164,6 +165,9 @@ impl<'a> Loss<'a> {
         let (estate, first) = (self.estate, lot.partitions[0]);
         let next = self.survivors.partition_point(|&bin| usize::from(estate.members[bin].position) <= first);
         let in_turn = self.survivors[next..].iter().chain(&self.survivors[..next]).copied();
+        if hooks::sabotaged("steering: M22") {
+            return self.survivors[next % self.survivors.len()];
+        }
         let rank = |&heir: &Bin| {
             let Member { bars, far, .. } = estate.members[heir];
             let is_barred =

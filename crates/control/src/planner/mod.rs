@@ -12,6 +12,7 @@ mod demand;
 mod exclusions;
 mod fleet;
 mod heirs;
+mod held_back;
 mod line;
 mod machines;
 mod membership;

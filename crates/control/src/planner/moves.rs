@@ -9,12 +9,13 @@ use tenure_pool::PartitionId;
 
 use super::fleet::Fleet;
 use super::line::Line;
+use crate::intake::MOST_ROOM;
 use crate::worker::CellId;
 
 /// A partition that has arrived is not moved on for this long, so that its backlog is served first.
 const REST: Duration = Duration::from_millis(350);
 /// A giver polls for an offer for each partition that it is to give, so it is told of no more than these at a time.
-const MOST_GIFTS: usize = 64;
+const MOST_GIFTS: usize = MOST_ROOM as usize;
 
 /// The moves that are wanted.
 #[derive(Default)]

@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use tenure_host::hooks;
+
 use super::fleet::Fleet;
 use crate::worker::CellId;
 
@@ -47,6 +49,14 @@ pub enum Debt {
     Joined,
 }
 
+/// In the members.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Change {
+    None,
+    Failures,
+    OfTheLiving,
+}
+
 pub struct Need {
     /// Of the levelling that is under way, or was last.
     reason: Reason,
@@ -77,8 +87,8 @@ impl Need {
             (reason, MOST_PASSES, true, is_repeat);
     }
 
-    /// True if the members have changed. One that has failed may seem unreachable first, but `owns` nothing by then.
-    pub fn note_fleet(&mut self, fleet: &Fleet, owns: impl Fn(CellId) -> bool) -> bool {
+    /// A member that has failed may seem unreachable first, but `owns` nothing by then.
+    pub fn note_fleet(&mut self, fleet: &Fleet, owns: impl Fn(CellId) -> bool) -> Change {
         let before = std::mem::replace(&mut self.members, fleet.members().collect());
         self.debts.extend(self.members.difference(&before).map(|&cell| (cell, Debt::Joined)));
         self.debts.retain(|cell, _| self.members.contains(cell));
@@ -87,15 +97,21 @@ impl Need {
         } else if before != self.members {
             self.note_upset();
         }
-        before != self.members
+        let changed = before.symmetric_difference(&self.members);
+        match changed.map(|&cell| fleet.is_alive(cell)).max() {
+            None => Change::None,
+            Some(false) => Change::Failures,
+            Some(true) => Change::OfTheLiving,
+        }
     }
 
     pub fn note_takeover(&mut self, from: CellId) {
         self.owe(from, Debt::Lost);
+        self.is_under_way |= hooks::sabotaged("steering: M23");
         self.note_upset();
     }
 
-    /// Goals have been lost, so a levelling that had yet to meet them begins again.
+    /// Shares have changed, so a levelling that had yet to meet them begins again.
     fn note_upset(&mut self) {
         if self.is_under_way {
             self.level(self.reason, false);

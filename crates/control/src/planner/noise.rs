@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tenure_host::Instant;
+use tenure_host::{Instant, hooks};
 
 use crate::worker::CellId;
 
@@ -51,7 +51,7 @@ impl Noise {
 
     /// In fair shares. It rises at once, and falls slowly.
     pub fn share(&self) -> f64 {
-        self.latest.max(self.mean)
+        if hooks::sabotaged("steering: M25") { 0.0 } else { self.latest.max(self.mean) }
     }
 }
 

@@ -16,7 +16,6 @@ use super::fleet::Fleet;
 use super::machines;
 use super::membership::Membership;
 use super::need::Reason;
-use super::pace::Pace;
 use super::publisher::Publisher;
 use super::reachability::Reachability;
 use super::relays::HotSlots;
@@ -61,7 +60,6 @@ pub struct Term {
     survey: Survey,
     publisher: Publisher,
     assignments: Assignments,
-    pace: Pace,
     hot_slots: HotSlots,
     seniority: Seniority,
     is_pool_on_one_machine: Rc<Cell<bool>>,
@@ -92,7 +90,6 @@ impl Term {
             survey: Survey::new(pool.clone(), news.clone()),
             publisher: Publisher::new(pool.clone(), log.clone()),
             assignments: Assignments::new(plan, now()),
-            pace: Pace::new(now()),
             hot_slots: HotSlots::new(&plan.relays, now()),
             seniority: Seniority::new(plan),
             is_pool_on_one_machine: machines::watch(pool.clone(), plan.is_pool_on_one_machine),
@@ -213,8 +210,7 @@ impl Term {
             let turn = random_below(1 << 16) as usize;
             let is_awaited = |at| view.plan.placement(at).owner.is_some_and(|cell| impatient.contains(&cell));
             let may_move = |at| is_reachable(at) && (has_gathered || is_awaited(at));
-            let begun =
-                self.assignments.order_moves(&self.fleet, &mut self.pace, room, may_move, turn, now());
+            let begun = self.assignments.order_moves(&self.fleet, room, may_move, turn, now());
             if let Some((reason, partitions)) = begun {
                 let short = if let Reason::Shortage(cell) = reason { workers.get(&cell) } else { None };
                 let (workers, short) = (self.fleet.members().count(), short.map(|it| &it.identity.address));
@@ -287,7 +283,7 @@ impl Term {
             fleet = Fleet::new(&workers, |_| false);
         }
         if fleet != self.fleet {
-            if fleet.stayers().ne(self.fleet.stayers()) || fleet.members().ne(self.fleet.members()) {
+            if fleet.has_news_of_the_living(&self.fleet) {
                 if self.fleet_changed_at.elapsed() >= GATHERING {
                     self.gathering_since = now();
                 }
@@ -304,8 +300,7 @@ impl Term {
         let (layout, membership) = (*self.pool.layout(), self.membership.borrow());
         self.assignments.note_loads(membership.last_reports(), now());
         let reports = membership.reports().map(|(_, report)| report);
-        self.counts_pool_work = self.strain.review(self.counts_pool_work, reports.clone(), now());
-        self.pace.note_traffic(reports);
+        self.counts_pool_work = self.strain.review(self.counts_pool_work, reports, now());
         let owner = |slot| self.assignments.owner(layout.partition_of(slot));
         let owns = self.assignments.owners(layout.cells);
         let may_relay = |&(cell, _): &(CellId, _)| self.fleet.bin(cell).is_some() || owns[cell as usize];

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tenure_host::Instant;
+use tenure_host::{Instant, hooks};
 
 use crate::board::report::{Limit, NEAR_PERCENT, Report};
 use crate::worker::CellId;
@@ -54,7 +54,8 @@ impl Traffic {
         self.held_up_at.retain(|_, &mut then| now < then + HOLD_UP);
         self.held_up_at
             .extend(reports.clone().filter(|(_, it)| it.effort.is_held_up()).map(|(cell, _)| (cell, now)));
-        let strikes_all = 2 * self.held_up_at.len() > reports.clone().count();
+        let strikes_all =
+            2 * self.held_up_at.len() > reports.clone().count() && !hooks::sabotaged("steering: M25.delayed");
         let has_time = |it: &Report| it.effort.limit != Limit::Near && it.effort.busy_percent < NEAR_PERCENT;
         self.delayed =
             reports.clone().filter(|(_, it)| strikes_all && has_time(it)).map(|(cell, _)| cell).collect();

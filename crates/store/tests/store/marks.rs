@@ -2,9 +2,11 @@
 
 use std::cell::Cell;
 use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::select;
+use tenure_host::hooks::{Observer, observe};
 use tenure_host::sleep;
 
 use crate::rig::{Worker, eventually, with_distant_members};
@@ -18,7 +20,7 @@ async fn assert_never_stuck(worker: &Worker, work: impl Future<Output = ()>) -> 
     let watch = async {
         loop {
             sleep(Duration::from_millis(20)).await;
-            assert!(!worker.store.stuck().contains(&0));
+            assert!(!worker.store.stuck().contains(&0), "it is marked");
             had_silent_link.set(had_silent_link.get() || worker.pool.has_silent_link());
         }
     };
@@ -54,4 +56,29 @@ fn losing_one_partition_beside_a_dead_memory_node_leaves_no_other_stuck() {
         };
         assert_never_stuck(&owner, loss).await;
     });
+}
+
+struct MarksAnySlowness;
+
+impl Observer for MarksAnySlowness {
+    fn is_near_limit(&self, _: &'static str) -> bool {
+        false
+    }
+
+    fn sabotaged(&self, rule: &'static str) -> bool {
+        rule == "steering: M14"
+    }
+
+    fn provoke(&self, _: &'static str) -> bool {
+        false
+    }
+
+    fn probe(&self, _: &'static str) {}
+}
+
+#[test]
+#[should_panic = "it is marked"]
+fn marking_what_is_only_slow_is_noticed() {
+    observe(Some(Rc::new(MarksAnySlowness)));
+    a_slow_takeover_beside_a_silent_memory_node_is_not_stuck();
 }

@@ -75,6 +75,7 @@ impl Assignments {
     /// M24: a worker that comes back, or a new one in its zone, gets what it had. If that is its share, nothing else moves.
     pub(super) fn bring_home(&mut self, fleet: &Fleet, can_take: impl Fn(CellId) -> bool) {
         let mut residents = self.residents(fleet.members().filter(|&cell| can_take(cell)));
+        residents.retain(|_, _| !hooks::sabotaged("steering: M24"));
         let mut returners = Vec::new();
         for (cell, debt) in Vec::from_iter(self.need.debts().filter(|&(cell, _)| can_take(cell))) {
             let home = self.profile(cell).home;
@@ -138,7 +139,10 @@ impl Assignments {
     /// fetch the map. So once a worker has lost everything, one busy partition moves between two others.
     pub(super) fn alert_clients(&mut self, fleet: &Fleet) {
         let is_gone = |&cell: &CellId| !owns_any(&self.lines, cell);
-        if self.deposed.extract_if(.., is_gone).count() == 0 || !self.traffic.is_busy() {
+        if self.deposed.extract_if(.., is_gone).count() == 0
+            || !self.traffic.is_busy()
+            || hooks::sabotaged("steering: M26")
+        {
             return;
         }
         let is_at_rest =

@@ -13,9 +13,10 @@ use tenure_pool::PartitionId;
 
 use super::balance::{Balancer, Bin, Spot};
 use super::fleet::Fleet;
+use super::held_back::add_what_is_held_back;
 use super::line::{Line, is_within, owns_any};
 use super::moves::Backlog;
-use super::need::{Debt, Need, Reason};
+use super::need::{Change, Debt, Need, Reason};
 use super::noise::Noise;
 use super::pace::Pace;
 use super::prices::Prices;
@@ -65,6 +66,7 @@ pub struct Assignments {
     need: Need,
     /// Why the goals last changed, until a move has been ordered for that.
     untold: Option<Reason>,
+    pace: Pace,
     traffic: Traffic,
     prices: Prices,
     noise: Noise,
@@ -103,6 +105,7 @@ impl Assignments {
             is_settled: false,
             need: Need::new(plan.contingency.is_level.then(|| Fleet::new(&plan.workers, |_| false)).as_ref()),
             untold: None,
+            pace: Pace::default(),
             traffic: Traffic::default(),
             prices: Prices::default(),
             noise: Noise::default(),
@@ -219,6 +222,13 @@ impl Assignments {
                 }
             }
         }
+        let measured = self.lines.iter_mut().filter(|line| !line.arrived_within(UNMEASURED, now));
+        let measured = measured.filter_map(|line| {
+            let owner =
+                line.placement.owner.filter(|&it| other_rates.get(it as usize).is_some_and(Option::is_some));
+            Some((owner?, &mut line.load))
+        });
+        add_what_is_held_back(measured, &self.traffic.saturated().collect());
     }
 
     pub fn raise_load(&mut self, partition: PartitionId, rate: f64) {
@@ -226,11 +236,13 @@ impl Assignments {
         line.load = line.load.max(rate as f32);
     }
 
-    /// After a change of members, goals that count as met would have partitions pass through on their way elsewhere.
+    /// After a join or a leave, goals that count as met would have partitions pass through on their way elsewhere.
+    /// M32: a failure only adds to every share, so the moves between the living go on.
     pub fn note_fleet(&mut self, fleet: &Fleet) {
-        if self.need.note_fleet(fleet, |cell| owns_any(&self.lines, cell)) {
+        let change = self.need.note_fleet(fleet, |cell| owns_any(&self.lines, cell));
+        self.has_guests_to_review |= change != Change::None;
+        if change == Change::OfTheLiving || change == Change::Failures && hooks::sabotaged("steering: M32") {
             self.lines.iter_mut().for_each(|line| line.goal = line.placement.target);
-            self.has_guests_to_review = true;
         }
         self.is_settled = false;
     }
@@ -359,13 +371,15 @@ impl Assignments {
 
     fn weights(&self, fleet: &Fleet) -> Vec<f64> {
         let idle = IDLE_LOAD * fleet.receivers().len().max(1) as f64 / self.lines.len() as f64;
-        // An uneven cost harms nobody while all have room, and a levelling should not depend on it then.
+        self.lines.iter().map(|line| f64::from(line.load) + idle).collect()
+    }
+
+    /// By bin. An uneven cost harms nobody while all have room, and a levelling should not depend on it then.
+    fn prices(&self, fleet: &Fleet) -> Vec<f64> {
         let is_tight = self.traffic.short().next().is_some();
         let is_pressed = self.traffic.pressed().next().is_some();
-        let price = |line: &Line| {
-            line.placement.owner.filter(|_| is_tight).map_or(1.0, |it| self.prices.of(it, is_pressed))
-        };
-        self.lines.iter().map(|line| f64::from(line.load) * price(line) + idle).collect()
+        let price = |&cell| if is_tight { self.prices.of(cell, is_pressed) } else { 1.0 };
+        fleet.receivers().iter().map(price).collect()
     }
 
     fn balancer(&self, fleet: &Fleet) -> Balancer {
@@ -386,6 +400,7 @@ impl Assignments {
             Spot::Elsewhere
         });
         Balancer::new(spots.collect(), weights, base_loads)
+            .with_prices(self.prices(fleet))
             .with_noise(DEVIATIONS * (2.0 * mean).sqrt())
             .with_bars(receivers.iter().map(|&cell| self.profile(cell).bars).collect())
             .with_far(receivers.iter().map(|&cell| self.profile(cell).far).collect())
@@ -426,7 +441,6 @@ impl Assignments {
     pub fn order_moves(
         &mut self,
         fleet: &Fleet,
-        pace: &mut Pace,
         room: impl Fn(CellId) -> u8,
         may_move: impl Fn(PartitionId) -> bool,
         turn: usize,
@@ -441,13 +455,11 @@ impl Assignments {
         if self.is_settled {
             self.need.note_settled();
         }
-        pace.set_hurried(!self.traffic.is_busy() || self.traffic.saturated().next().is_some());
-        pace.refill(waiting, now);
         let room = |cell| fleet.bin(cell).map_or(0, |_| room(cell).into());
-        let is_leavers = |line: &Line| line.placement.owner.is_some_and(|owner| fleet.is_leaving(owner));
+        let fleet_load = self.lines.iter().map(|line| f64::from(line.load)).sum();
         let is_pressing =
             |line: &Line| line.placement.owner.is_some_and(|owner| self.traffic.is_struck(owner, now));
-        let admit = |line: &Line| pace.admit(line.load.into(), is_leavers(line)) || is_pressing(line);
+        let admit = |line: &Line| self.pace.admit(line.load.into(), fleet_load, now) || is_pressing(line);
         let has_ordered = backlog.order(&mut self.lines, room, admit, turn, now);
         self.untold.take_if(|_| has_ordered).map(|reason| (reason, waiting))
     }

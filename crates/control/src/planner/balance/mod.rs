@@ -14,6 +14,8 @@ mod tests;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
+use tenure_host::hooks;
+
 pub use spread::{Bin, Spot};
 use spread::{End, Spread};
 
@@ -31,6 +33,8 @@ const FED: f64 = 0.92;
 const UNUSED: f64 = 0.5;
 /// Worth a move that makes things worse before it makes them better.
 const BADLY_OVERLOADED: f64 = 1.2;
+/// M31: worth relieving even at the cost of a bin that is saturated.
+const FAR_WORSE_OFF: f64 = 1.3;
 /// Likely to be saturated soon.
 const GROSSLY_OVERLOADED: f64 = 1.5;
 const TIDY_BAND: Range<f64> = 0.82..1.1;
@@ -73,7 +77,7 @@ pub struct Balancer {
     unplaced: VecDeque<Unplaced>,
     moods: Vec<Direction>,
     /// Bins that are saturated, so that their loads may be any amount more than they seem. They are given only
-    /// partitions that have no worker.
+    /// partitions that have no worker, or one that is far worse off.
     saturated: BTreeSet<Bin>,
     pressed: BTreeSet<Bin>,
     /// If any are named, only these give anything away, and nothing is tidied.
@@ -127,6 +131,11 @@ impl Balancer {
         }
     }
 
+    pub fn with_prices(mut self, prices: Vec<f64>) -> Balancer {
+        self.spread.prices = prices;
+        Balancer { share: self.spread.fair_share(), ..self }
+    }
+
     pub fn with_noise(self, noise: f64) -> Balancer {
         Balancer { noise, ..self }
     }
@@ -145,7 +154,8 @@ impl Balancer {
 
     /// Of the `givers`, those that have more than their share by their margin, which is in shares too.
     pub fn only_relieving(self, givers: impl IntoIterator<Item = (Bin, f64)>) -> Balancer {
-        let givers = givers.into_iter().filter(|&(bin, margin)| -self.room(bin) > margin * self.share);
+        let givers =
+            givers.into_iter().filter(|&(bin, margin)| self.spread.load(bin) > (1.0 + margin) * self.share);
         Balancer { givers: Some(givers.map(|(bin, _)| bin).collect()), tidying_steps_left: 0, ..self }
     }
 
@@ -171,7 +181,12 @@ impl Balancer {
 
     /// Places one chunk. False once the pass is over.
     pub fn step(&mut self) -> bool {
-        if self.house() || self.level() || self.level_despite_bars() || self.exchange() {
+        if self.house()
+            || self.level()
+            || self.level_despite_bars()
+            || self.level_despite_saturation()
+            || self.exchange()
+        {
             self.tidying_steps_left = 0;
             return true;
         }
@@ -183,12 +198,17 @@ impl Balancer {
         self.spread.into_spots()
     }
 
+    /// In weight.
     fn room(&self, bin: Bin) -> f64 {
-        self.share - self.spread.load(bin)
+        (self.share - self.spread.load(bin)) / self.spread.prices[bin]
     }
 
     fn can_take(&self, bin: Bin) -> bool {
         !self.saturated.contains(&bin)
+    }
+
+    fn may_give(&self, bin: Bin) -> bool {
+        self.givers.as_ref().is_none_or(|givers| givers.contains(&bin))
     }
 
     fn is_barred(&self, bin: Bin, partition: usize) -> bool {
@@ -256,9 +276,7 @@ impl Balancer {
         let Some(lightest) = takers.min_by(by_load) else { return false };
         let someone_is_hungry = self.moods[lightest] == Direction::Filling;
         let may_give = |&bin: &Bin| match self.moods[bin] {
-            _ if self.spread.count(bin) < 2 || self.givers.as_ref().is_some_and(|it| !it.contains(&bin)) => {
-                false
-            }
+            _ if !self.may_give(bin) => false,
             Direction::Shedding => true,
             Direction::Content => someone_is_hungry && self.spread.load(bin) > FED * self.share,
             Direction::Filling | Direction::Stuck => false,
@@ -300,6 +318,18 @@ impl Balancer {
         is_needed
     }
 
+    /// M31: where nearly all are saturated, those that are least so must do.
+    fn level_despite_saturation(&mut self) -> bool {
+        let suffers = |&bin: &Bin| self.may_give(bin) && self.spread.load(bin) > FAR_WORSE_OFF * self.share;
+        let givers = BTreeSet::from_iter((0..self.moods.len()).filter(suffers));
+        if self.saturated.is_empty() || givers.is_empty() || hooks::sabotaged("steering: M31.takers") {
+            return false;
+        }
+        (self.saturated, self.givers) = (BTreeSet::new(), Some(givers));
+        self.moods.fill(Direction::Content);
+        true
+    }
+
     /// The chunk that evens the loads most, with a discount for each run that it would add.
     fn best_gift(&self, giver: Bin, lightest: Bin) -> Option<(Range<usize>, Bin)> {
         let spread = &self.spread;
@@ -315,22 +345,24 @@ impl Balancer {
             let another = needs_another.then(|| self.lightest_for(outermost, takers)).flatten();
             for receiver in neighbour.into_iter().chain([lightest]).chain(another) {
                 let gap = spread.load(giver) - spread.load(receiver);
-                let smallest = SMALLEST_CHUNK * grain;
-                let amount = (-self.room(giver)).max(smallest).min(self.room(receiver).max(smallest));
+                let wanted = |bin: Bin, room: f64| room.max(SMALLEST_CHUNK * grain / spread.prices[bin]);
+                let amount = wanted(giver, -self.room(giver)).min(wanted(receiver, self.room(receiver)));
                 // Anything near the whole gap would only swap the two loads.
-                let limit = (0.8 * gap).min(gap - self.noise.max(LEAST_GAIN * grain));
+                let price = spread.prices[receiver];
+                let limit = (0.8 * gap).min(gap - self.noise.max(LEAST_GAIN * grain)) / price;
                 let movable = |partition: &usize| {
                     spread.weight(*partition..partition + 1) <= limit
                         && !self.forced.contains(partition)
                         && !self.is_barred(receiver, *partition)
                 };
                 let mut chunk = spread.cut(end.first_stretch(run.clone(), movable), end, amount, limit);
-                if chunk.len() == spread.count(giver) {
+                if !chunk.is_empty() && chunk.len() == spread.count(giver) {
                     // Clients find a relay only if it has a slot of its own.
                     chunk = end.take(chunk.clone(), chunk.len() - 1);
                 }
                 let weight = spread.weight(chunk.clone());
-                let score = weight * (gap - weight) * 0.6_f64.powi(spread.runs_added(&chunk, receiver));
+                let score =
+                    weight * (gap - weight * price) * 0.6_f64.powi(spread.runs_added(&chunk, receiver));
                 if score > best.0 {
                     best = (score, Some((chunk, receiver)));
                 }
@@ -343,18 +375,20 @@ impl Balancer {
     /// room by shedding small ones.
     fn forced_gift(&mut self, giver: Bin) -> Option<(Range<usize>, Bin)> {
         let spread = &self.spread;
-        if spread.load(giver) < BADLY_OVERLOADED * self.share {
+        let is_relays_last = spread.count(giver) == 1 && spread.base_load(giver) > 0.0;
+        if spread.load(giver) < BADLY_OVERLOADED * self.share || is_relays_last {
             return None;
         }
         let own = spread.partitions(giver).filter(|(partition, _)| !self.forced.contains(partition));
         let (partition, weight) = own.min_by(|a, b| a.1.total_cmp(&b.1))?;
         let heaviest = |bin| spread.partitions(bin).map(|(_, weight)| weight).fold(0.0, f64::max);
+        let least_load = |&(bin, lump): &(Bin, f64)| (lump + weight) * spread.prices[bin];
         let (receiver, lump) = (0..self.moods.len())
             .filter(|&bin| bin != giver && self.moods[bin] != Direction::Stuck && self.can_take(bin))
             .filter(|&bin| !self.is_barred(bin, partition))
             .map(|bin| (bin, spread.base_load(bin) + heaviest(bin)))
-            .min_by(|a, b| a.1.total_cmp(&b.1))?;
-        (lump < 0.75 * weight && lump + weight < OVERLOADED * self.share).then(|| {
+            .min_by(|a, b| least_load(a).total_cmp(&least_load(b)))?;
+        (lump < 0.75 * weight && least_load(&(receiver, lump)) < OVERLOADED * self.share).then(|| {
             self.forced.insert(partition);
             self.givers.iter_mut().for_each(|givers| _ = givers.insert(receiver));
             (partition..partition + 1, receiver)
@@ -374,12 +408,14 @@ impl Balancer {
         let is_welcome = |run: &Range<usize>, bin| is_long || !run.clone().any(|at| self.is_barred(bin, at));
         let gifts = spread.runs(giver).iter().flat_map(|run| {
             let weight = spread.weight(run.clone());
-            let left = spread.load(giver) - weight;
+            let left = spread.load(giver) - weight * spread.prices[giver];
             [End::Low, End::High]
                 .into_iter()
                 .filter_map(|end| spread.neighbour(run, end))
                 .filter(move |&receiver| left > TIDY_BAND.start * share && is_welcome(run, receiver))
-                .map(move |receiver| (run.clone(), receiver, spread.load(receiver) + weight))
+                .map(move |receiver| {
+                    (run.clone(), receiver, spread.load(receiver) + weight * spread.prices[receiver])
+                })
                 .filter(move |(_, _, load)| *load < TIDY_BAND.end * share)
         });
         match gifts.min_by(|a, b| a.0.len().cmp(&b.0.len()).then(a.2.total_cmp(&b.2))) {

@@ -19,11 +19,18 @@ impl Balancer {
         self.far[bin].cover(partition, self.spread.partition_count())
     }
 
+    /// M6: nearness is not worth closing connections for.
+    fn is_welcome(&self, bin: Bin, partition: usize) -> bool {
+        !self.is_far(bin, partition) && !self.is_barred(bin, partition)
+    }
+
     /// Each exchange leaves fewer partitions far, so they come to an end.
     pub(super) fn exchange(&mut self) -> bool {
         let bins =
             (0..self.far.len()).filter(|&bin| self.givers.is_none() && self.far[bin] != Bars::default());
-        let mut far = bins.flat_map(|bin| self.stretches(bin, bin, true).map(move |far| (bin, far)));
+        let this = &*self;
+        let mut far = bins
+            .flat_map(|bin| this.stretches(bin, move |&at| this.is_far(bin, at)).map(move |far| (bin, far)));
         let found = far.find_map(|(bin, far)| Some((bin, self.best_exchange(bin, far)?)));
         drop(far);
         let Some((bin, (given, other, taken))) = found else { return false };
@@ -32,11 +39,14 @@ impl Balancer {
         true
     }
 
-    /// The parts of `owner`'s runs that are far from `judge`, or that are not.
-    fn stretches(&self, owner: Bin, judge: Bin, are_far: bool) -> impl Iterator<Item = Range<usize>> {
+    /// The `wanted` parts of `owner`'s runs.
+    fn stretches(
+        &self,
+        owner: Bin,
+        wanted: impl Fn(&usize) -> bool + Copy,
+    ) -> impl Iterator<Item = Range<usize>> {
         self.spread.runs(owner).iter().flat_map(move |run| {
-            let from =
-                move |start| End::Low.first_stretch(start..run.end, |&at| self.is_far(judge, at) == are_far);
+            let from = move |start| End::Low.first_stretch(start..run.end, wanted);
             std::iter::successors(Some(from(run.start)), move |last| Some(from(last.end)))
                 .take_while(|it| !it.is_empty())
         })
@@ -45,13 +55,16 @@ impl Balancer {
     /// The heaviest part of `far` that some bin would take, that bin, and what it gives back. Neither ends less level.
     fn best_exchange(&self, bin: Bin, far: Range<usize>) -> Option<(Range<usize>, Bin, Range<usize>)> {
         let (spread, mut best) = (&self.spread, (LEAST_EXCHANGE * self.share, None));
-        let stays_level = |bin, change: f64| {
+        let stays_level = |bin: Bin, change: f64| {
             let load = spread.load(bin);
-            (load.min(FED * self.share)..=load.max(RELIEVED * self.share)).contains(&(load + change))
+            (load.min(FED * self.share)..=load.max(RELIEVED * self.share))
+                .contains(&(load + change * spread.prices[bin]))
         };
         for other in (0..self.far.len()).filter(|&other| self.can_take(other) && self.can_take(bin)) {
-            let near = End::Low.first_stretch(far.clone(), |&at| !self.is_far(other, at));
-            for offered in self.stretches(other, bin, false).take_while(|_| !near.is_empty()) {
+            let near = End::Low.first_stretch(far.clone(), |&at| self.is_welcome(other, at));
+            for offered in
+                self.stretches(other, |&at| self.is_welcome(bin, at)).take_while(|_| !near.is_empty())
+            {
                 let amount = spread.weight(near.clone()).min(spread.weight(offered.clone()));
                 for end in [End::Low, End::High] {
                     let given = spread.cut(near.clone(), end, amount, f64::INFINITY);
@@ -80,6 +93,16 @@ mod tests {
         let mut far = Bars::default();
         (0..128).filter(|part| part * 9 / 128 % 3 == bin % 3).for_each(|part| far.add(part, 128));
         far
+    }
+
+    #[test]
+    fn no_exchange_closes_connections() {
+        let spots = Vec::from_iter((0..PARTITIONS).map(|at| Spot::With(at * 3 / PARTITIONS)));
+        let moves = |bars| {
+            let balancer = Balancer::new(spots.clone(), vec![1.0; PARTITIONS], vec![0.0; 3]);
+            balancer.with_bars(vec![bars; 3]).with_far((0..3).map(far_from).collect()).finish().0 != spots
+        };
+        assert!(moves(Bars::default()) && !moves(Bars(u128::MAX)));
     }
 
     #[test]

@@ -61,6 +61,8 @@ pub struct Spread {
     weight_before: Vec<f64>,
     base_loads: Vec<f64>,
     loads: Vec<f64>,
+    /// M7: what a unit of weight costs each bin.
+    pub prices: Vec<f64>,
     /// For each bin: in order, and none touching another.
     runs: Vec<Vec<Range<usize>>>,
 }
@@ -94,23 +96,24 @@ impl Spread {
                 spot => unhoused.push((spot, run)),
             }
         }
-        (Spread { spots, weight_before, base_loads, loads, runs }, unhoused)
+        (Spread { spots, weight_before, prices: vec![1.0; loads.len()], base_loads, loads, runs }, unhoused)
     }
 
     pub fn into_spots(self) -> Vec<Spot> {
         self.spots
     }
 
-    /// The mean load, leaving out each indivisible load that is above it, together with a bin to bear it.
+    /// The load that all bins would have, leaving out each indivisible load that is above it, together with a bin to bear it.
     pub fn fair_share(&self) -> f64 {
         let weights = self.weight_before.windows(2).map(|pair| pair[1] - pair[0]);
         let lumps = weights.chain(self.base_loads.iter().copied());
-        let (bins, total) = (self.loads.len(), lumps.clone().sum::<f64>());
-        let mut share = total / bins as f64;
+        let (bins, total) =
+            (self.prices.iter().map(|it| it.recip()).sum::<f64>(), lumps.clone().sum::<f64>());
+        let mut share = total / bins;
         loop {
             let heavy = lumps.clone().filter(|&lump| lump > share);
-            let (count, weight) = heavy.fold((0, 0.0), |(count, sum), lump| (count + 1, sum + lump));
-            let lower = (total - weight) / bins.saturating_sub(count) as f64;
+            let (count, weight) = heavy.fold((0.0, 0.0), |(count, sum), lump| (count + 1.0, sum + lump));
+            let lower = (total - weight) / (bins - count);
             if !(lower > 0.0 && lower < 0.999 * share) {
                 return share;
             }
@@ -122,8 +125,9 @@ impl Spread {
         self.weight_before[run.end] - self.weight_before[run.start]
     }
 
+    /// What all its weight costs it.
     pub fn load(&self, bin: Bin) -> f64 {
-        self.loads[bin]
+        self.loads[bin] * self.prices[bin]
     }
 
     pub fn base_load(&self, bin: Bin) -> f64 {
@@ -147,7 +151,7 @@ impl Spread {
     }
 
     pub fn lightest(&self, bins: impl Iterator<Item = Bin>) -> Option<Bin> {
-        bins.min_by(|&a, &b| self.loads[a].total_cmp(&self.loads[b]))
+        bins.min_by(|&a, &b| self.load(a).total_cmp(&self.load(b)))
     }
 
     /// The bin of each partition within `reach` of `run`.

@@ -348,3 +348,17 @@ fn a_pressed_fleet_with_few_partitions_is_levelled_too() {
         assert!(mean < limit, "{partitions} partitions: {mean}");
     }
 }
+
+#[test]
+fn a_slow_worker_is_given_only_what_it_can_serve_and_keeps_no_hot_partition() {
+    let mut weights = vec![1.0; 400];
+    weights[50] = 90.0;
+    for first_has in [0, 1, 100] {
+        let bin = |at: usize| if at.abs_diff(50) * 2 < first_has { 0 } else { 1 + at / 134 };
+        let spots = (0..400).map(|at| Spot::With(bin(at))).collect();
+        let balancer = Balancer::new(spots, weights.clone(), vec![0.0; 4]);
+        let spots = balancer.with_prices(vec![3.0, 1.0, 1.0, 1.0]).finish().0;
+        let own: f64 = spots.iter().zip(&weights).filter(|it| *it.0 == Spot::With(0)).map(|it| it.1).sum();
+        assert!((35.0..56.0).contains(&own), "{own} of 489, from {first_has} partitions");
+    }
+}

@@ -146,3 +146,8 @@ fn heirs_stay_through_small_changes_and_not_through_great_ones() {
     fleet.weights[..80].iter_mut().for_each(|weight| *weight *= 1.5);
     assert!(fleet.peaks(&fleet.heirs_after(&heirs))[1] < fleet.peaks(&heirs)[1] - 0.1);
 }
+
+#[test]
+fn heirs_that_follow_only_the_ring_are_noticed() {
+    crate::testing::assert_noticed("M22", the_loss_of_any_worker_or_zone_leaves_the_fleet_level);
+}

@@ -153,7 +153,11 @@ impl Stage {
 
     fn admit(&self, first: usize) {
         for (earlier, node) in self.cluster.compute_nodes().into_iter().enumerate().skip(first) {
-            self.charge(&node.process, Costs::weighing(self.evening.weight_of(earlier)), self.evening.withheld);
+            self.charge(
+                &node.process,
+                Costs::weighing(self.evening.weight_of(earlier)),
+                self.evening.withheld,
+            );
             self.present.borrow_mut().push(node);
         }
     }

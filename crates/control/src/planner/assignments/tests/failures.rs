@@ -9,7 +9,6 @@ const ZONE_A: [CellId; 4] = [0, 3, 6, 9];
 
 struct Zoned {
     assignments: Assignments,
-    pace: Pace,
     plan: Plan,
     /// By cell.
     reports: Vec<Report>,
@@ -21,9 +20,9 @@ impl Zoned {
     fn new() -> Zoned {
         let mut plan = Plan::empty(PARTITIONS);
         (0..).zip(&mut plan.placements).for_each(|(at, it)| it.owner = Some(at / 32));
-        let (assignments, pace) = (Assignments::new(&plan, Instant(0)), Pace::new(Instant(0)));
+        let assignments = Assignments::new(&plan, Instant(0));
         let mut rig =
-            Zoned { assignments, pace, plan, reports: Vec::new(), now: Instant(0), told: BTreeSet::new() };
+            Zoned { assignments, plan, reports: Vec::new(), now: Instant(0), told: BTreeSet::new() };
         (0..12).for_each(|cell| rig.add(cell % 3));
         assert_eq!(rig.run(), 0);
         rig.reports.iter_mut().for_each(|report| report.busiest = vec![(33, Rate::new(20_000.0))]);
@@ -69,7 +68,7 @@ impl Zoned {
         assignments.note_fleet(&fleet);
         assignments.note_loads((0..).zip(&self.reports), *now);
         assignments.balance(&fleet, &BTreeMap::new(), *now);
-        let begun = assignments.order_moves(&fleet, &mut self.pace, |_| 32, |_| true, 0, *now);
+        let begun = assignments.order_moves(&fleet, |_| 32, |_| true, 0, *now);
         self.told.extend(begun.map(|(reason, _)| format!("{reason:?}")));
         let moves = Vec::from_iter((0..).zip(assignments.placements()).filter(|(_, it)| it.target.is_some()));
         moves.iter().for_each(|&(at, placement)| _ = assignments.note_owner(at, placement.target, *now));
@@ -186,4 +185,21 @@ fn a_planner_that_follows_an_earlier_release_levels_the_fleet() {
     rig.plan.contingency = Rc::new(Contingency::empty(PARTITIONS));
     rig.elect();
     assert!(rig.run() > 0 && rig.was_told(&["Election"]));
+}
+
+#[test]
+fn the_moves_of_a_join_go_on_through_a_failure() {
+    let mut rig = Zoned::new();
+    (0..12).for_each(|cell| rig.add(cell % 3));
+    rig.step();
+    rig.fail(&[11], |planned| planned);
+    assert!((0..3).all(|_| rig.step() > 0));
+}
+
+#[test]
+fn breaking_any_rule_for_failures_is_noticed() {
+    for rule in ["M23", "M24", "M26"] {
+        assert_noticed(rule, a_lost_zone_moves_one_partition_more_and_its_return_none_whoever_plans);
+    }
+    assert_noticed("M32", the_moves_of_a_join_go_on_through_a_failure);
 }

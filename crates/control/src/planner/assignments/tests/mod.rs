@@ -9,6 +9,7 @@ use super::*;
 use crate::State::{self, Active, Dead, Joining, Leaving};
 use crate::intake::FIRST_ROOM;
 use crate::plan::Workers;
+use crate::testing::assert_noticed;
 use crate::worker::tests::worker;
 use crate::{Effort, Limit, Rate};
 
@@ -16,7 +17,6 @@ const PARTITIONS: usize = 64;
 
 struct Rig {
     assignments: Assignments,
-    pace: Pace,
     /// Of the workers that do not have the usual.
     rooms: BTreeMap<CellId, u8>,
     told: Vec<Reason>,
@@ -31,13 +31,7 @@ impl Rig {
             let owner = Some((partition * workers / PARTITIONS) as CellId);
             assignments.note_owner(partition as PartitionId, owner, Instant(0));
         }
-        Rig {
-            assignments,
-            pace: Pace::new(Instant(0)),
-            rooms: BTreeMap::new(),
-            told: Vec::new(),
-            now: Instant(0) + UNMEASURED,
-        }
+        Rig { assignments, rooms: BTreeMap::new(), told: Vec::new(), now: Instant(0) + UNMEASURED }
     }
 
     /// Plans once, a tenth of a second later, and returns each move's partition, owner and target.
@@ -48,7 +42,7 @@ impl Rig {
         self.assignments.note_fleet(&fleet);
         self.assignments.balance(&fleet, &BTreeMap::new(), self.now);
         self.assignments.withdraw(&fleet, room, |_| true, self.now);
-        let begun = self.assignments.order_moves(&fleet, &mut self.pace, room, |_| true, 0, self.now);
+        let begun = self.assignments.order_moves(&fleet, room, |_| true, 0, self.now);
         self.told.extend(begun.map(|(reason, _)| reason));
         let placements = (0..).zip(self.assignments.placements());
         placements.filter_map(|(at, placement)| Some((at, placement.owner?, placement.target?))).collect()
@@ -459,4 +453,28 @@ fn a_worker_that_has_no_time_is_relieved_though_all_the_others_queue() {
     };
     rig.assignments.note_loads((0..).zip(&Vec::from_iter((0..4).map(report))), rig.now);
     assert!(rig.settle(&states)[0] <= 11);
+}
+
+#[test]
+fn a_fleet_in_which_all_are_saturated_is_levelled_by_what_is_asked_of_it() {
+    let counts = [256, 64, 64, 64, 64];
+    let mut plan = Plan::empty(512);
+    let owners = (0..).zip(counts).flat_map(|(cell, count)| std::iter::repeat_n(cell, count));
+    plan.placements.iter_mut().zip(owners).for_each(|(it, cell)| it.owner = Some(cell));
+    (plan.workers, Rc::make_mut(&mut plan.contingency).is_level) = (Rc::new(workers(&[Active; 5])), true);
+    let mut rig = Rig { assignments: Assignments::new(&plan, Instant(0)), ..Rig::new(1) };
+    // Each serves as many as the others, whatever it has.
+    report(&mut rig, 5, |cell| 64_000.0 / counts[cell as usize] as f32, |_| Limit::Processor);
+    (0..10).for_each(|_| _ = rig.plan(&[Active; 5]));
+    let kept = rig.assignments.lines.iter().filter(|line| line.goal == Some(0)).count();
+    assert!((100..110).contains(&kept), "{kept}");
+}
+
+#[test]
+fn breaking_any_rule_for_loads_is_noticed() {
+    assert_noticed("M25", loads_that_wander_for_seconds_move_nothing);
+    assert_noticed("M25.delayed", queues_that_all_workers_have_move_only_a_gross_imbalance);
+    for rule in ["M31", "M31.takers"] {
+        assert_noticed(rule, a_fleet_in_which_all_are_saturated_is_levelled_by_what_is_asked_of_it);
+    }
 }
