@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tenure_host::Instant;
+use tenure_host::{Instant, hooks};
 
 use crate::board::report::Report;
 use crate::plan::Workers;
@@ -13,9 +13,33 @@ use crate::worker::{CellId, NodeId, ProcessId};
 const REST: Duration = Duration::from_secs(3);
 /// Or while its beats are this much later than those of the fleet's best quarter. What delays all is held against none.
 const LATER_MS: u16 = 300;
+/// M33: lateness fades while beats are prompt, by this much in half a second. It was then one pause, which is over.
+const FADED_MS: u16 = 125;
+
+/// Of lateness that stands out.
+#[derive(Clone, Copy, Default)]
+struct Spell {
+    worst_ms: u16,
+    has_faded: bool,
+    has_recurred: bool,
+}
+
+impl Spell {
+    fn after(self, lateness_ms: u16, last_ms: u16) -> Spell {
+        let worst_ms = self.worst_ms.max(lateness_ms);
+        let has_recurred = self.has_recurred || self.has_faded && lateness_ms > last_ms;
+        Spell { worst_ms, has_faded: worst_ms - lateness_ms >= FADED_MS, has_recurred }
+    }
+
+    fn is_over(self) -> bool {
+        self.has_faded && !self.has_recurred && !hooks::sabotaged("steering: M33")
+    }
+}
 
 #[derive(Default)]
 pub struct Exclusions {
+    /// With the lateness that was last reported.
+    spells: BTreeMap<NodeId, (Spell, u16)>,
     /// A failure is held against the whole process, whose nodes share a network.
     failed_at: BTreeMap<ProcessId, Instant>,
     excluded: BTreeSet<NodeId>,
@@ -39,7 +63,16 @@ impl Exclusions {
             it.effort.is_strained()
                 && (has_much(it, |it| it.requests_per_second) || has_much(it, |it| it.partitions))
         };
-        let is_late = |it: &Report| it.lateness_ms > usual.saturating_add(LATER_MS) && !is_overloaded(it);
+        let go_on = |report: &Report| {
+            let (spell, last_ms) = self.spells.get(&report.identity.node).copied().unwrap_or_default();
+            (report.identity.node, (spell.after(report.lateness_ms, last_ms), report.lateness_ms))
+        };
+        self.spells =
+            reports.clone().filter(|it| it.lateness_ms > usual.saturating_add(LATER_MS)).map(go_on).collect();
+        let is_late = |it: &Report| {
+            self.spells.get(&it.identity.node).is_some_and(|(spell, _)| !spell.is_over())
+                && !is_overloaded(it)
+        };
         let given_up = reports.clone().filter(|it| it.room == 0).map(|it| it.identity.process);
         let failed = BTreeSet::from_iter(given_up.chain(self.failed_at.keys().copied()));
         let unfit = reports.clone().filter(|it| failed.contains(&it.identity.process) || is_late(it));
@@ -74,6 +107,19 @@ mod tests {
         assert_eq!(review(&mut exclusions, [0; 4], now), [2]);
         assert_eq!(review(&mut exclusions, [0, 900, 900, 100], now + REST), [1, 2]);
         assert_eq!(review(&mut exclusions, [0, 200, 200, 0], now + REST), []);
+    }
+
+    #[test]
+    fn one_pause_is_forgiven_once_it_is_over_and_a_second_is_not() {
+        let mut exclusions = Exclusions::default();
+        let is_excluded = |ms| !review(&mut exclusions, [0, 0, 0, ms], Instant(0)).is_empty();
+        let verdicts = [1500, 1500, 1400, 1350, 900, 1000, 500, 200].map(is_excluded);
+        assert_eq!(verdicts, [true, true, true, false, false, true, true, false]);
+    }
+
+    #[test]
+    fn holding_one_pause_against_a_worker_is_noticed() {
+        crate::testing::assert_noticed("M33", one_pause_is_forgiven_once_it_is_over_and_a_second_is_not);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tenure_host::Instant;
 
-use crate::board::report::{NEAR_PERCENT, Report};
+use crate::board::report::{Limit, NEAR_PERCENT, Report};
 use crate::worker::CellId;
 
 /// Its busyness trails a change in what it holds by about this long.
@@ -23,6 +23,8 @@ const CHEAPEST: f64 = 0.7;
 const MOST: f64 = 8.0;
 /// Under this, busyness is mostly the cost of having any traffic at all (journal/busyness.md).
 const TELLING_PERCENT: u8 = 40;
+/// Busyness ends at 100 percent, and a queue begins there. So a worker that is behind counts as this much busier.
+const BEHIND: f64 = 1.15;
 
 struct Record {
     price: f64,
@@ -43,7 +45,10 @@ impl Prices {
         now: Instant,
     ) {
         let reports = reports.filter(|(_, report)| load(report) >= 1.0);
-        let cost = |report: &Report| f64::from(report.effort.busy_percent.max(1)) / f64::from(load(report));
+        let cost = |report: &Report| {
+            let more = if report.effort.limit == Limit::Processor { BEHIND } else { 1.0 };
+            more * f64::from(report.effort.busy_percent.max(1)) / f64::from(load(report))
+        };
         let mut costs = Vec::from_iter(reports.clone().map(|(_, report)| cost(report)));
         costs.sort_unstable_by(f64::total_cmp);
         let mut percents = Vec::from_iter(reports.clone().map(|(_, report)| report.effort.busy_percent));

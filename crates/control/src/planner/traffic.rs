@@ -34,6 +34,8 @@ pub struct Traffic {
     is_busy: bool,
     limited: BTreeSet<CellId>,
     pressed: BTreeSet<CellId>,
+    /// Those that are overrun, while most are not.
+    overrun: BTreeSet<CellId>,
     held_up_at: BTreeMap<CellId, Instant>,
     /// While most workers are held up, those that have time to spare.
     delayed: BTreeSet<CellId>,
@@ -51,6 +53,12 @@ impl Traffic {
         self.is_busy = is_busy(reports.clone().map(|(_, report)| report));
         let limited = reports.clone().filter(|(_, report)| report.effort.limit != Limit::None);
         self.limited = limited.map(|(cell, _)| cell).collect();
+        let overrun =
+            reports.clone().filter(|(_, it)| it.effort.limit == Limit::Processor && it.effort.is_overrun());
+        self.overrun = overrun.map(|(cell, _)| cell).collect();
+        if 3 * self.overrun.len() > reports.clone().count() {
+            self.overrun.clear();
+        }
         self.held_up_at.retain(|_, &mut then| now < then + HOLD_UP);
         self.held_up_at
             .extend(reports.clone().filter(|(_, it)| it.effort.is_held_up()).map(|(cell, _)| (cell, now)));
@@ -94,6 +102,11 @@ impl Traffic {
     /// Whether a shift has just left it pressed.
     pub fn is_struck(&self, cell: CellId, now: Instant) -> bool {
         self.pressed.contains(&cell) && self.shifted_at(cell, now).is_some()
+    }
+
+    /// M25: its clients wait for it and for few others, so its excess is no noise.
+    pub fn is_overrun(&self, cell: CellId) -> bool {
+        self.overrun.contains(&cell)
     }
 
     /// M25: its queue comes of a slow pool, or of stalls, and another worker's would be as long.

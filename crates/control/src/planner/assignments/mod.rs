@@ -344,7 +344,9 @@ impl Assignments {
                 (bin, self.noise.share())
             }
             cell if self.traffic.is_only_delayed(cell) => (bin, self.noise.share().max(DELAYED_MARGIN)),
-            cell if self.traffic.shifted_at(cell, now).is_some() => (bin, 0.0),
+            cell if self.traffic.shifted_at(cell, now).is_some() || self.traffic.is_overrun(cell) => {
+                (bin, 0.0)
+            }
             _ => (bin, self.noise.share()),
         };
         let (wanted, is_urgent) =

@@ -478,3 +478,24 @@ fn breaking_any_rule_for_loads_is_noticed() {
         assert_noticed(rule, a_fleet_in_which_all_are_saturated_is_levelled_by_what_is_asked_of_it);
     }
 }
+
+#[test]
+fn one_worker_that_is_behind_is_relieved_though_the_others_are_nearly_as_busy() {
+    let (mut rig, states) = (Rig::new(4), [Active; 4]);
+    rig.settle(&states);
+    let report = |cell| {
+        let (limit, busy_percent) = if cell == 0 { (Limit::Processor, 99) } else { (Limit::Near, 94) };
+        Report {
+            partitions: 16,
+            requests_per_second: 640_000,
+            other_rate: Rate::new(40_000.0),
+            effort: Effort { limit, busy_percent, ..Effort::default() },
+            ..Report::new(worker(cell, Active).identity)
+        }
+    };
+    let mut is_relieved = |_| {
+        rig.assignments.note_loads((0..).zip(&Vec::from_iter((0..4).map(report))), rig.now);
+        !rig.plan(&states).is_empty()
+    };
+    assert!((0..40).any(&mut is_relieved));
+}
