@@ -116,8 +116,8 @@ fn the_dashboard_the_alerts_and_the_autoscaler_name_real_metrics() {
     serde_json::from_str::<serde_json::Value>(DASHBOARD).unwrap();
     let [scaled_on] = names(AUTOSCALER).collect::<Vec<_>>()[..] else { panic!("expected one metric") };
     assert!(ADAPTER.contains(&format!("{{as: {scaled_on}}}")));
-    for text in [DASHBOARD, ALERTS, ADAPTER, AUTOSCALER, RULE, KEDA] {
-        assert!(names(text).count() > 0);
+    for (text, least) in [(DASHBOARD, 2), (ALERTS, 2), (ADAPTER, 2), (AUTOSCALER, 1), (RULE, 1), (KEDA, 1)] {
+        assert!(names(text).count() >= least);
         names(text).for_each(|name| assert!(real.contains(name), "no node has {name}"));
     }
 }
