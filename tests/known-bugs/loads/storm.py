@@ -492,7 +492,7 @@ class Storm:
 
 
 def main() -> int:
-    binary, given = os.path.abspath(sys.argv[1]), dict(word.split("=") for word in sys.argv[2:])
+    binary, given = os.path.abspath(sys.argv[1]), dict(word.split("=", 1) for word in sys.argv[2:])
     load, seed = str(TARGET / "record"), int(given.pop("seed", random.randrange(10**9)))
     subprocess.run(["go", "build", "-o", load], cwd=Path(__file__).with_name("record"), check=True)
     dice = random.Random(seed)
