@@ -1,7 +1,7 @@
 """Follows an archive with `tenure changes` and `tenure standby`, while all of them fail: BINARY [SEED] [SECONDS] [changes|standby].
 
 Each group of keys takes the same transactions, on small and large collections, and a Valkey says what each step must leave.
-The feed must show every step that was answered, whole and in order, but for those in a gap that it reports.
+The feed must show every step that was answered, whole and in order, but for those in a gap that it reports, and B691's.
 A reader of the standby must never see part of a step, or an earlier one. Once promoted, the standby must have the last.
 """
 
@@ -22,7 +22,9 @@ from harness.script import main
 from harness.valkey import start_valkey
 
 NAMES = ("count", "hash", "list", "set", "zset", "stream", "odd", "spare")
-PRIME, MOST = 1_000_003, 1200
+PRIME, MOST, COPY = 1_000_003, 1200, "99999999"
+# B691: a bridge's steps become one. It holds half a segment at most.
+MOST_BRIDGED = 30
 DIGEST = f"""local sums = {{}}
 for k, key in ipairs(KEYS) do
   local kind, sum = redis.call('TYPE', key).ok, math.max(0, redis.call('EXPIRETIME', key))
@@ -149,31 +151,42 @@ def apply(values, line):
     values[name] = value, total + (line["deadline_ms"] or 0) // 1000
 
 
+def gaps_first(path):
+    """A gap may be told only just before the next cursor."""
+    lines = map(json.loads, path.open())
+    for _, section in itertools.groupby(lines, lambda line: line["op"] == "cursor"):
+        yield from sorted(section, key=lambda line: line["op"] != "gap")
+
+
 def check_feed(path, groups, truth, last):
     """A run that is killed repeats the lines after its last cursor, so each key skips the batches that it has had."""
     values, applied, steps = {}, defaultdict(str), Counter()
-    in_gap, unchecked, slots = set(), {}, {group: slot_of(group) for group in groups}
+    in_gap, unchecked = set(), {}
 
     def verify(group):
         sums = [values.get(key, (0, 0))[1] for key in keys_of(group)]
         n = values[keys_of(group)[0]][0][0][1]
         judge(sums == truth.after(n), f"the feed has {group} at {n} as {sums}, not {truth.after(n)}")
-        is_copy = unchecked.pop(group).endswith("99999999")
-        may_skip = is_copy and (group in in_gap or not steps[group])
-        judge(n == steps[group] + 1 or is_copy and n == steps[group] or may_skip, f"{group}: {n} after {steps[group]}")
+        if unchecked.pop(group).endswith(COPY):
+            judge(n >= steps[group], f"{group} was copied at {n}, after {steps[group]}")
+        else:
+            judge(0 < n - steps[group] <= MOST_BRIDGED, f"the feed has {group} at {n}, after {steps[group]}")
+            seen["steps in the feed"] += 1
+            seen["steps left out (B691)"] += n - steps[group] - 1
         steps[group] = n
-        in_gap.discard(group)
-        seen["steps in the feed"] += 1
 
-    for line in map(json.loads, path.open()):
+    for line in gaps_first(path):
         seen[f"{line['op']} lines"] += 1
-        if line["op"] == "gap":
-            in_gap.update(group for group, slot in slots.items() if line["slots"][0] <= slot <= line["slots"][1])
+        if line["op"] in ("gap", "copy"):
+            named = {group for group in groups if line["slots"][0] <= slot_of(group) <= line["slots"][1]}
+            in_gap = in_gap | named if line["op"] == "gap" else in_gap - named
         elif "key" in line and line["batch"] > applied[line["key"]]:
             group = line["key"][1:].partition("}")[0]
+            if group in in_gap:
+                continue
             if unchecked.get(group, line["batch"]) != line["batch"]:
                 verify(group)
-            if group not in unchecked and line["batch"].endswith("99999999"):
+            if group not in unchecked and line["batch"].endswith(COPY):
                 for key in keys_of(group):
                     values.pop(key, None)
             apply(values, line)
@@ -204,6 +217,18 @@ class Tool:
         judge(self.spawn(*words).wait(120) == 0, f"`{self.name}` did not finish: {self.log.read_text()[-500:]}")
 
 
+def leave_a_gap(archivers, gateway):
+    """With no archiver, more is written than the pool holds."""
+    for archiver in archivers:
+        archiver.kill()
+    with Connection(gateway.listen, 60) as connection:
+        for n in range(2000):
+            connection.call("SET", f"filler{n % 64}", "x" * 150_000)
+        connection.call("DEL", *(f"filler{n}" for n in range(64)))
+    for archiver in archivers:
+        archiver.start()
+
+
 def case(lab, _):
     rng, seconds = random.Random(int([*sys.argv, 1][2])), int([*sys.argv, 40, 40][3])
     wanted, groups, url = (
@@ -232,11 +257,15 @@ def case(lab, _):
     tools = [Tool(lab, "archive", url, *cluster(source)) for _ in range(2)]
     time.sleep(4)
     if "changes" in wanted:
-        flags = "--from", url, "--resync", "--cursor-file", str(lab.folder / "cursor")
+        flags = "--from", url, "--match", "{g*", "--resync", "--cursor-file", str(lab.folder / "cursor")
         tools.append(reader := Tool(lab, "changes", *flags, output=feed.open("a")))
     copiers = [Tool(lab, "standby", "--from", url, *cluster(standby)) for _ in range(2) if "standby" in wanted]
-    end = time.time() + seconds
+    end, has_gap = time.time() + seconds, False
     while time.time() < end:
+        if not has_gap and time.time() > end - seconds * 0.7:
+            has_gap, began = True, time.time()
+            leave_a_gap(tools[:2], entrance)
+            end += time.time() - began
         fleet = rng.choice([source, standby] if copiers else [source])
         victim = rng.choice(rng.choice([tools + copiers] * 3 + [fleet.compute] * 2 + [fleet.memory]))
         fault, is_tool = rng.choice(["kill", "pause"]), isinstance(victim, Tool)
