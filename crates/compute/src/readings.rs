@@ -72,6 +72,7 @@ pub fn read(node: &Node) -> Vec<Reading> {
         ("Cluster", Gauge, "partitions", store.partitions, "Partitions that this node holds"),
         ("Cluster", Counter, "takeovers", control.takeovers, "Partitions taken from failed owners"),
         ("Cluster", Counter, "moves_in", control.moves_in, "Partitions received from live owners"),
+        ("Cluster", Counter, "moves_briefed", store.briefed_moves, "Of those, the ones whose index came straight from that owner"),
         ("Cluster", Counter, "moves_out", control.moves_out, "Partitions handed over"),
         ("Cluster", Level, "is_planner", control.is_planner.into(), "Whether this node is the planner"),
         ("Cluster", Level, "clock_error_ms", clock.own_error_ms(), "How far this node's wall clock is from the cluster's time"),

@@ -13,6 +13,7 @@ use tenure_pool::PartitionId;
 
 use crate::activity::Step;
 use crate::ownership::Ownership;
+use crate::stats::count;
 use crate::{Operation, Standing, Store};
 
 /// How long a giver relies on an offer that it has seen, while it waits for its running cycle and its last append.
@@ -106,7 +107,8 @@ impl<O: Operation> Store<O> {
         if intent().into() != Intent::Receive {
             return Err(Error::TimedOut("its index to load").into());
         }
-        let (ownership, bytes_read) = (self.expect(id)?, offering.bytes_read());
+        let (ownership, bytes_read, is_briefed) =
+            (self.expect(id)?, offering.bytes_read(), offering.is_briefed());
         // This is asked at each look at the seats, until they have been given. That wait is no failure to serve, and a
         // mark for it would call an heir just as the partition arrived.
         let goes_on_waiting = || {
@@ -120,6 +122,7 @@ impl<O: Operation> Store<O> {
         };
         self.welcome(&ownership, offering.receive_ringing(now() + patience, goes_on_waiting, ringing).await)?;
         shared.cache.borrow_mut().note_activity();
+        count(&shared.counters.briefed_moves, is_briefed.into());
         Ok(bytes_read as u64)
     }
 

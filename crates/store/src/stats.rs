@@ -17,6 +17,7 @@ pub(crate) struct Counters {
     pub receipts_replayed: Cell<u64>,
     pub receipts_forgotten: Cell<u64>,
     pub expired_keys: Cell<u64>,
+    pub briefed_moves: Cell<u64>,
 }
 
 #[inline]
@@ -40,6 +41,8 @@ pub struct Stats {
     /// Those that could not be told it.
     pub receipts_forgotten: u64,
     pub expired_keys: u64,
+    /// Partitions that were received without reading their index from the pool.
+    pub briefed_moves: u64,
     /// Records, survivors and checkpoints.
     pub bytes_written: u64,
     pub survivor_bytes: u64,
@@ -119,6 +122,7 @@ impl<O: Operation> Store<O> {
             read_verbs: counters.read_verbs.get(),
             receipts_replayed: counters.receipts_replayed.get(),
             expired_keys: counters.expired_keys.get(),
+            briefed_moves: counters.briefed_moves.get(),
             receipts_forgotten: counters.receipts_forgotten.get(),
             bytes_written: written.bytes_written.get(),
             survivor_bytes: written.survivor_bytes.get(),

@@ -146,6 +146,10 @@ impl Offering {
         self.recovery.bytes_read()
     }
 
+    pub fn is_briefed(&self) -> bool {
+        self.recovery.ended.was_listed()
+    }
+
     /// Posts the offer, and waits for the owner to accept it, for as long as that is the `intent`.
     pub async fn receive<I: Into<Intent>>(
         self,

@@ -23,6 +23,21 @@ fn a_leaving_node_serves_its_any_key_port_until_a_load_balancer_can_have_noticed
     assert!(cluster.fleet.wait_for_exit(leaver).unwrap().success());
 }
 
+/// On a busy machine, some briefings may be too late.
+#[test]
+fn joiners_and_leavers_brief_their_receivers() {
+    let mut cluster = Cluster::start(1, 1);
+    eventually("moves each way are briefed", || {
+        let joiner = cluster.fleet.add_compute().unwrap();
+        cluster.wait_until_all_have_slots();
+        let NodeId::Compute(number) = joiner else { unreachable!() };
+        let briefed = cluster.connect(number).counter("moves_briefed");
+        cluster.fleet.terminate(joiner).unwrap();
+        assert!(cluster.fleet.wait_for_exit(joiner).unwrap().success());
+        briefed > 0 && cluster.connect(0).counter("moves_briefed") > 0
+    });
+}
+
 #[test]
 fn a_leaving_node_outlives_the_map_of_a_go_redis_that_has_only_talked_to_others() {
     let mut cluster = Cluster::start(2, 2);
