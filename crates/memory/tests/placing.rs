@@ -57,7 +57,7 @@ fn a_busy_node_places_long_writes_but_not_appends_that_are_awaited_and_all_survi
         let link = link.await;
         for (address, (is_awaited, length, is_placed)) in writes() {
             if is_awaited {
-                link.keep_cadence();
+                link.carry_requests();
             }
             while write_after_a_rush(&link, monitor, address, length).await != is_placed {
                 assert!(is_placed, "{length} bytes were placed");

@@ -24,7 +24,7 @@ impl Pool {
                 while !self.admit(&member, &link, &address).await? {}
             }
             if lane == Lane::Request {
-                link.keep_cadence();
+                link.carry_requests();
             }
             self.insist_on_not_barred(&member)?;
             self.insist_on_use_of(&member).map(|()| link)

@@ -164,6 +164,7 @@ impl Lease {
             match answer {
                 Ok(word) if word == self.id.stamp.to_le_bytes()[..] || hooks::sabotaged("S12.final") => {
                     self.pool.0.waits.borrow_mut().note(latest_reading() - asked_at);
+                    self.pool.0.traffic.rounds.note_round_trip(asked_at);
                     self.confirmed.set(if hooks::sabotaged("C12.early") {
                         self.pool.moment()
                     } else {

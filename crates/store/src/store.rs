@@ -163,7 +163,6 @@ impl<O: Operation> Store<O> {
         count(&ownership.requests, 1);
         count(&self.0.submissions, 1);
         let shared = &*self.0.shared;
-        shared.pool.traffic().cadence.note_request();
         let job = JobState::new(
             work,
             &shared.site,

@@ -3,10 +3,9 @@
 //! A verb is queued when it is called, and all the verbs of a turn, or of a round trip, leave in one frame. Its future only
 //! watches a slot, so it allocates nothing, and dropping it does not withdraw the verb.
 
-mod cadence;
 mod received;
+mod rounds;
 mod strand;
-mod trials;
 mod trunk;
 mod window;
 
@@ -20,8 +19,8 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use tenure_host::{Instant, Stream, hooks, timeout};
 
-pub use self::cadence::Cadence;
 pub use self::received::Received;
+pub use self::rounds::Rounds;
 use self::strand::{Answer, Strand};
 use self::trunk::Trunk;
 use crate::handshake::{Introduced, PATIENCE};
@@ -31,7 +30,8 @@ use crate::{ConnectError, Greeting, Secrets, handshake};
 /// What a worker's links share. The counts are cumulative.
 #[derive(Default)]
 pub struct Traffic {
-    pub cadence: Cadence,
+    /// Of the links that carry requests.
+    pub rounds: Rounds,
     /// C42: once this holds, which another thread may bring about, no link delivers another reply.
     pub is_halted: OnceCell<Box<dyn Fn() -> bool>>,
     /// Frames sent.
@@ -148,11 +148,11 @@ impl Link {
         Some(link)
     }
 
-    /// For a link that carries clients' requests: its frames will leave by the worker's [`Cadence`], and its
+    /// For a link that carries clients' requests: its frames will leave in the worker's [`Rounds`], and its
     /// mutations are marked as awaited.
-    pub fn keep_cadence(&self) {
+    pub fn carry_requests(&self) {
         self.0.strand.is_awaited.set(true);
-        self.0.strand.trunk.keeps_cadence.set(true);
+        self.0.strand.trunk.carries_requests.set(true);
     }
 
     pub fn greeting(&self) -> &Greeting {

@@ -2,12 +2,12 @@
 
 mod escorting;
 pub mod numbers;
-mod pace;
 mod questions;
 mod reads;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use slab::Slab;
@@ -15,10 +15,10 @@ use tenure_host::{Instant, Signal, end_of_turn, timeout};
 use tenure_orders::link::WINDOW_BYTES;
 use tenure_orders::wire::{self, Notice};
 use tenure_orders::{Answer, Client, OPERATION_BYTES, PartitionId, Work};
+use tenure_verbs::Pace;
 
 use self::escorting::Detention;
 use self::numbers::Numbers;
-use self::pace::Pace;
 pub use self::questions::can_share;
 use self::questions::{Asked, Questions, topic};
 use self::reads::Reads;
@@ -29,6 +29,7 @@ use crate::operation::{BriefRead, Operation, Operations, Origin};
 const FIRST_READERS: usize = 4;
 /// A packet costs little once this many orders share it.
 const FULL_BATCH: usize = 64;
+const LONGEST_GAP: Duration = Duration::from_millis(1);
 
 /// What waits for one answer.
 enum Waiter {
@@ -115,7 +116,7 @@ impl Channel {
             doubted: RefCell::default(),
             must_check_clock: Cell::default(),
             untaken_bytes: Cell::new(0),
-            pace: Pace::default(),
+            pace: Pace::new(LONGEST_GAP),
             has_more: Signal::default(),
             has_begun_to_wait: Signal::default(),
             activity: Signal::default(),

@@ -199,6 +199,7 @@ impl Cluster {
         let (process, workload) = (self.new_process("memory", node.machine), self.workload.clone());
         let options = tenure_memory::Options {
             size: self.setup.member_bytes,
+            bandwidth_bits: self.setup.member_bits_per_second,
             is_dispensable: Some(tenure_partition::is_dispensable),
             ..Default::default()
         };

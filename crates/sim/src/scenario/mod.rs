@@ -9,6 +9,8 @@ mod damage;
 mod drills;
 mod evening;
 mod faults;
+#[cfg(test)]
+mod lone_store;
 mod migration;
 mod promises;
 mod raw_verbs;
@@ -18,8 +20,6 @@ mod setup;
 mod standing_order;
 #[cfg(test)]
 mod steering;
-#[cfg(test)]
-mod ticks;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};

@@ -85,6 +85,7 @@ pub struct Setup {
     /// The only one whose disk loses anything.
     pub damaged_member: u16,
     pub member_bytes: u64,
+    pub member_bits_per_second: Option<u64>,
     pub journal_bytes: usize,
     pub disk_latency: Duration,
     pub compute_nodes: usize,
@@ -155,6 +156,7 @@ impl Setup {
             members: members as usize,
             damaged_member: dice.below(members as usize) as u16,
             member_bytes: FIXED_BYTES + segments * u64::from(segment_bytes),
+            member_bits_per_second: None,
             journal_bytes: dice.pick(&[128 << 10, 512 << 10, 4 << 20]),
             disk_latency: Duration::from_micros(dice.magnitude(50..=3000)),
             compute_nodes: dice.between(2..=4) as usize,

@@ -113,7 +113,7 @@ impl Strand {
         self.was_silent_when_lost.set(self.is_silent());
         self.loss.set(Some(loss));
         self.backlog.take();
-        self.trunk.note_ended(self.unanswered.get());
+        self.trunk.note_ended(self.unanswered.get(), self.window.owed_bytes());
         for (_, slot) in self.slots.borrow_mut().iter_mut() {
             if let Slot::Waiting { waker, .. } = slot {
                 waker.take().into_iter().for_each(Waker::wake);
@@ -163,9 +163,6 @@ impl Strand {
         outbox.copy(request.as_bytes());
         outbox.copy(expected);
         outbox.share(new);
-        if self.is_awaited.get() {
-            self.trunk.traffic.cadence.note_mutation();
-        }
     }
 
     /// Takes a slot. The payload's two parts have these lengths.
@@ -195,7 +192,7 @@ impl Strand {
             };
             self.window.note_asked(size.read_bytes);
             self.unanswered.update(|count| count + 1);
-            self.trunk.note_asked(verb == Verb::Read && length > 0);
+            self.trunk.note_asked(size.read_bytes as usize);
             Slot::Waiting { size, waker: None }
         };
         request.tag.set(self.slots.borrow_mut().insert(slot) as u32);
@@ -270,12 +267,11 @@ impl Strand {
         Ok(verbs == 0)
     }
 
-    /// Returns the bytes that the frame's answers were to read.
-    pub fn end_frame(&self, now: Instant) -> usize {
+    pub fn end_frame(&self, now: Instant) {
         let (verbs, read_bytes) = self.just_answered.take();
         if self.loss().is_none() {
             self.unanswered.update(|count| count - verbs);
-            self.trunk.note_ended(verbs);
+            self.trunk.note_ended(verbs, read_bytes);
             self.window.note_answered(read_bytes, now);
             let mut backlog = self.backlog.borrow_mut();
             while let Some((request, expected, new)) =
@@ -284,7 +280,6 @@ impl Strand {
                 self.send(&request, &expected, new);
             }
         }
-        read_bytes
     }
 
     pub fn trim(&self) {

@@ -12,9 +12,10 @@ use std::time::Duration;
 use bytes::BytesMut;
 use futures_util::future::{Either, select};
 use smallvec::SmallVec;
-use tenure_host::{Instant, Signal, Stream, hooks, prefetch};
+use tenure_host::{Signal, Stream, hooks, prefetch};
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::rounds::{Awaited, Rounds};
 use super::strand::Strand;
 use super::{LinkLost, Traffic};
 use crate::buffers::{Inbox, Outbox};
@@ -23,10 +24,6 @@ use crate::wire::{Reply, Request, Status, Verb};
 /// Silence is counted in ticks, not by the clock, so that this thread's own pause counts as one tick.
 const TICK: Duration = Duration::from_millis(250);
 const SILENT_TICKS: u32 = 8;
-
-/// A frame costs both ends far more than a verb does. So one waits until the reads of the last begin to be answered,
-/// but no longer than this, which is several round trips within a data centre.
-const LONGEST_HOLD: Duration = Duration::from_micros(500);
 
 /// After receiving this much in a row, a trunk lets the thread's other sockets have their turn.
 const RECEIVE_QUANTUM: usize = 512 << 10;
@@ -52,9 +49,9 @@ pub struct Trunk {
     pub is_shared: bool,
     /// Not while the socket is too full to take the last one.
     pub is_filling_frame: Cell<bool>,
-    pub keeps_cadence: Cell<bool>,
-    /// Whether the cadence counts it as busy.
-    is_busy: Cell<bool>,
+    pub carries_requests: Cell<bool>,
+    /// Otherwise its frames wait only for each other.
+    own_rounds: Rounds,
     places: RefCell<Vec<Place>>,
     inbox: RefCell<Inbox>,
     outbox: RefCell<Outbox>,
@@ -62,10 +59,11 @@ pub struct Trunk {
     unanswered: Cell<usize>,
     silent_ticks: Cell<u32>,
     heard: Cell<bool>,
-    outbox_has_reads: Cell<bool>,
-    /// Set from when a frame with reads leaves until a read is answered.
-    held_until: Cell<Option<Instant>>,
-    released: Signal,
+    /// The bytes to read that are in the outbox, and those that have left and are unanswered.
+    unsent_read_bytes: Cell<usize>,
+    owed_read_bytes: Cell<usize>,
+    /// The last frame with reads, and their bytes, until one of those is answered.
+    awaited: Cell<Option<(Awaited, usize)>>,
     is_lost: Cell<bool>,
     /// Notified when an empty outbox gains a verb, and when one is the only unanswered.
     queued: Signal,
@@ -142,14 +140,21 @@ impl Trunk {
         }
     }
 
-    fn set_busy(&self, is_busy: bool) {
-        let was_busy = self.is_busy.replace(is_busy);
-        self.traffic.cadence.busy_links.update(|links| links + u32::from(is_busy) - u32::from(was_busy));
+    fn rounds(&self) -> &Rounds {
+        if self.carries_requests.get() { &self.traffic.rounds } else { &self.own_rounds }
+    }
+
+    fn set_owed_read_bytes(&self, owed: usize) {
+        self.owed_read_bytes.set(owed);
+        match self.awaited.take() {
+            Some((frame, bytes)) if owed < bytes => self.rounds().note_answer(frame),
+            other => self.awaited.set(other),
+        }
     }
 
     #[inline(always)]
-    pub fn note_asked(&self, is_read: bool) {
-        self.outbox_has_reads.update(|has| has || is_read);
+    pub fn note_asked(&self, read_bytes: usize) {
+        self.unsent_read_bytes.update(|bytes| bytes + read_bytes);
         if self.unanswered.replace(self.unanswered.get() + 1) == 0 {
             self.queued.notify();
         }
@@ -158,11 +163,12 @@ impl Trunk {
     }
 
     /// For verbs that were answered, or have failed.
-    pub fn note_ended(&self, verbs: usize) {
+    pub fn note_ended(&self, verbs: usize, read_bytes: usize) {
         self.unanswered.update(|count| count - verbs);
-        if self.unanswered.get() == 0 {
-            self.set_busy(false);
-        }
+        // A strand may fail with reads that have not left.
+        let sent_bytes = read_bytes.min(self.owed_read_bytes.get());
+        self.unsent_read_bytes.update(|unsent| unsent - (read_bytes - sent_bytes));
+        self.set_owed_read_bytes(self.owed_read_bytes.get() - sent_bytes);
     }
 
     #[inline(always)]
@@ -178,17 +184,12 @@ impl Trunk {
     async fn send(&self, stream: &Stream) -> Result<Infallible, LinkLost> {
         loop {
             self.queued.until(|| !self.outbox.borrow().is_empty()).await;
-            if let Some(deadline) = self.held_until.get() {
-                select(pin!(self.released.notified()), tenure_host::sleep_until(deadline)).await;
-            }
-            if self.keeps_cadence.get() {
-                self.set_busy(self.unanswered.get() > 0);
-                self.traffic.cadence.departure().await;
-            } else {
-                tenure_host::end_of_turn().await;
-            }
+            self.rounds().departure().await;
             self.is_filling_frame.set(false);
-            self.held_until.set(self.outbox_has_reads.take().then(|| tenure_host::now() + LONGEST_HOLD));
+            if let read_bytes @ 1.. = self.unsent_read_bytes.take() {
+                self.owed_read_bytes.update(|owed| owed + read_bytes);
+                self.awaited.set(Some((self.rounds().await_answer(), read_bytes)));
+            }
             self.traffic.round_trips.update(|count| count + 1);
             while !self.outbox.borrow().is_empty() {
                 poll_fn(|context| stream.poll_writable(context)).await;
@@ -218,7 +219,7 @@ impl Trunk {
                 in_a_row = 0;
                 tenure_host::next_turn().await;
             }
-            if self.keeps_cadence.get() {
+            if self.carries_requests.get() {
                 self.inbox.borrow_mut().curb(WARM_BYTES);
                 for _ in (0..STEPS_TO_TAKE_ANSWERS).filter(|_| !drained) {
                     tenure_host::give_way().await;
@@ -258,10 +259,7 @@ impl Trunk {
         drop(places);
         if !answered.is_empty() {
             let now = tenure_host::now();
-            let read_bytes: usize = answered.iter().map(|strand| strand.end_frame(now)).sum();
-            if read_bytes > 0 && self.held_until.take().is_some() {
-                self.released.notify();
-            }
+            answered.iter().for_each(|strand| strand.end_frame(now));
         }
         if has_closed_one {
             self.end_if_unused();

@@ -46,6 +46,10 @@ impl Window {
         self.wake_first();
     }
 
+    pub fn owed_bytes(&self) -> usize {
+        self.owed_bytes.get()
+    }
+
     pub fn answered_at(&self) -> Instant {
         self.answered_at.get()
     }
