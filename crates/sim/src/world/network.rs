@@ -366,7 +366,10 @@ impl Network {
             && let Some(verb) = request.verb()
         {
             steps.extend(match (verb, request.address.get()) {
-                (Verb::Write, _) => Some(Step::SendWipe),
+                // The rest of a partly sent verb can pass for a write, but hardly for one of a whole segment.
+                (Verb::Write, address) if address >= segments && request.length.get().is_power_of_two() => {
+                    Some(Step::SendWipe)
+                }
                 (Verb::Cas, address) if address >= segments => Some(Step::SendSegmentSwap),
                 (Verb::Read, address) if address >= segments => Some(Step::SendSegmentRead),
                 (Verb::Cas, address) if address >= seats => Some(Step::SendRootSwap),
