@@ -21,6 +21,9 @@ const REVIEW: Duration = Duration::from_millis(100);
 const FEWEST_LEAVERS: usize = 3;
 /// A span doubles in about two seconds, in case it is too short for the pool.
 const WIDENING: u32 = 32;
+/// S251: replies leave in order, so a wasted answer has kept others from its client too. While more than one in this
+/// many is wasted, a span widens only if it seems to starve the pool.
+const HARMLESS_WASTE: usize = 32;
 /// The door opens when its span is this long, or when nobody has needed it for this long.
 const LONGEST: Duration = Duration::from_secs(1);
 /// M19: the door stays open for at most this long after it has been narrowed in vain.
@@ -69,6 +72,9 @@ struct Narrowed {
     prompt_reviews: u32,
     /// Between two reviews.
     most_answered: usize,
+    most_served: usize,
+    /// In the review that narrowed it.
+    served_while_open: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -152,7 +158,7 @@ impl Door {
     fn review(&mut self, now: Instant) {
         let Tally { taken, answered, wasted, overdue, nanoseconds } = std::mem::take(&mut self.tally);
         let mean = Duration::from_nanos(nanoseconds / answered.max(1) as u64);
-        let is_wasteful = wasted > answered / 4;
+        let (served, is_wasteful) = (answered - wasted, wasted > answered / 4);
         self.next_review = now + REVIEW;
         if !is_wasteful && answered > 0 {
             self.leavers = 0;
@@ -166,7 +172,7 @@ impl Door {
             {
                 hooks::probe("front: the door was narrowed");
                 let spans = [Span { began: now, ..Span::default() }; SPANS];
-                let (was_in_vain, prompt_reviews, most_answered) = Default::default();
+                let (was_in_vain, prompt_reviews, most_answered, most_served) = Default::default();
                 self.narrowed = Some(Narrowed {
                     span: shortest,
                     spans,
@@ -174,17 +180,26 @@ impl Door {
                     was_in_vain,
                     prompt_reviews,
                     most_answered,
+                    most_served,
+                    served_while_open: served,
                 });
             }
             return;
         };
-        narrowed.span = if is_wasteful { shortest } else { narrowed.span + narrowed.span / WIDENING };
+        if is_wasteful {
+            narrowed.span = shortest;
+        } else if wasted <= answered / HARMLESS_WASTE || served < narrowed.most_served / 2 {
+            narrowed.span += narrowed.span / WIDENING;
+        }
+        narrowed.most_served = narrowed.most_served.max(served);
         narrowed.most_answered = narrowed.most_answered.max(answered);
         // A queue drains at a steady rate. Answers that dwindle only follow what the door admits.
         let is_draining = answered > taken + taken / 8 && answered > narrowed.most_answered / 2;
         let is_prompt = overdue <= taken / 8;
-        let is_in_vain = !is_prompt && !is_draining;
-        narrowed.prompt_reviews += u32::from(is_prompt && !is_draining);
+        // S251: an uneven pool keeps some requests waiting however short the queue is.
+        let does_good = served > (2 * narrowed.served_while_open).max(narrowed.most_served / 4);
+        let is_in_vain = !is_prompt && !is_draining && !does_good;
+        narrowed.prompt_reviews += u32::from((is_prompt || does_good) && !is_draining);
         if narrowed.prompt_reviews >= PROOF {
             self.next_rest = Duration::ZERO;
         }

@@ -104,3 +104,11 @@ fn a_disk_that_outlasts_the_clients_patience_does_not_keep_reads_out() {
     let served = node.run(30_000, CAPACITY / 2, PATIENCE, delay);
     assert!(served >= 0.9 * (CAPACITY / 4) as f64, "{served}");
 }
+
+/// As behind a gateway, when one of the links that its owners share has most of the queue.
+#[test]
+fn a_slow_seventh_does_not_open_a_door_that_does_good() {
+    let delay = |count: u64| if count.is_multiple_of(7) { 150 } else { 1 };
+    let served = Node::overloaded(1).run(30_000, 2 * CAPACITY, PATIENCE, delay);
+    assert!(served >= 0.85 * CAPACITY as f64, "{served}");
+}
