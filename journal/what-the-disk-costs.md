@@ -43,8 +43,7 @@ Variants took turns on one cluster, in steps of 2 s at 1.2 million. The host wit
 
 **S190 was my main guess, and it gained nothing beyond the noise.** Write-back could hand the disk 64 single blocks at once, and in the trace those took longer than whole segments. It is kept because it bounds that wait.
 
-The next two rows each start from S190. They are the best leads, from one run, and are not built. Gathering must spare placements that are awaited.
-An asynchronous write can block the serving thread on a file system with a journal.
+The next two rows each start from S190. They were the best leads, and [neither held up](commits-and-cores.md).
 
 ## Other options
 
@@ -52,7 +51,7 @@ An asynchronous write can block the serving thread on a file system with a journ
   Flushing through another file avoids it, and made a commit about 11% shorter on a noisy host. Nothing promises that such a flush covers our write, so it is not shipped. `lazytime` was not tried.
 - **The mark** takes 5 µs of a commit. **Real-time priority** for the committing thread showed no gain.
 - **The generator's spinning threads** might have starved the host's disk thread. With 7 in place of 14 the p99 was 4.2 to 6.7 ms against 5.0 to 7.2, leaving out a run that met limit 1. The floor's did not change.
-- **The single blocks** are probably the first of each placed segment. By arithmetic they take 3% of the disk's time. Not built.
+- **The single blocks** are probably the first of each placed segment. By arithmetic they take 3% of the disk's time. S240 now spares them.
 
 ## One commit for the members of a process
 
