@@ -16,14 +16,14 @@ Before the changes, at 1.4 million requests a second, of which 140,000 are puts 
 | For all four nodes, a second | MB | Requests | The least |
 |---|---|---|---|
 | The journal | 305 | 5,600 | 300 MB: two copies of each record |
-| Placed: survivors and index pages | 187 | about 1,950 | About 100 MB, by a model of the best cleaner |
+| Placed: survivors and index pages | 187 | about 1,950 | About 80 MB, by a model of the best cleaner |
 | Write-back: appends that outlive the journal, and first blocks | 63 | about 2,000, of which 1,500 are up to 8 KiB | None |
 | Flushes | | 5,200 | One a commit |
 | The rest of the disk's count: inodes, marks and checkpoints | little | about 3,200 | None on a file system with a journal |
 
 Side logs are journal bytes, and were not counted apart. They fit in the 5 MB between the first row and its least.
 
-**The roofline.** The memory nodes add only 13% to what they are sent, so no design of theirs can remove more. The rest is the cleaner's, and follows from a pool of 1.5 times the data.
+**The roofline.** The memory nodes add only 14% to what they are sent, so no design of theirs can remove more. The rest is the cleaner's, and follows from a pool of 1.5 times the data.
 At 35 µs a request and 1.4 to 4.5 GB/s, the image's requests take 14% of the disk's time, and all the bytes 12 to 40%. Commits fill what is left.
 
 So the redesigns were rejected on paper. Writing each byte once saves 11% of the bytes at most. One file for journal and image saves the placements' syncs, and gathering, below, shows that those do not matter.
@@ -49,7 +49,7 @@ Three steps of 2 s each, at 1.4 million. The host withheld 33 CPU seconds, mostl
 
 **Gathering was a false lead.** It cut the image's syncs from 866 a second to 247, and gained nothing. The asynchronous commit looked like the cure, and was built. Two later runs at 1.2 million did not bear it out:
 
-| | Late, median of four steps | Of five, in another run | The serving thread waits for a core |
+| | Late, over four steps | Median of five, in another run | The serving thread waits for a core |
 |---|---|---|---|
 | A blocking commit | 2.0% | 1.3% | 17 to 19% of the time |
 | **The committing thread submits it (S241)** | | 1.3% | 12% |
