@@ -210,6 +210,14 @@ Models that wrote none of these changes judged them, unless a row says otherwise
 |---|---|
 | The simulator's count of takeovers from healthy owners, in `a_slow_disk_deposes_nobody` and the evening | The old count was wrong in 3 of 400 seeds of slow disks. After the last blackout the heirs tied, and a retry counted against one that never had the partition. It now excuses a takeover only from a machine that is not the last to have got the partition, within 3 s of one from a failed owner. Before, it excused any worker that took a partition from itself, so the new form is **looser** about who retries, and stricter about an owner of long standing. None of 300 seeds counts one now. **A weak spot:** it also excuses deposing a healthy heir that is still loading. The lines that it reads do not tell that from a tied race. |
 
+## Rounds of frames
+
+| Test | Change |
+|---|---|
+| The simulator's `ticks.rs`, now `lone_store/frames.rs` | The tick and its trials are gone, and so are the trials' five unit tests. **Looser** on quick networks, where it no longer bounds an open load's frames, and with 3 members at 1 ms (0.25 at 20,000 a second, not 0.2 at 35,000). Stricter on slow ones. [The journal](rounds.md) has both designs' counts. |
+| C67's ignored test in the store | Replaced by two in simulated time. |
+| The simulator's trap for wipes | It took the rest of a partly sent page for a wipe, and so cut a cycle's connection in 5 seeds of 200 of `cut-frees`. It now also needs a segment's address and length. The four seeds among the first hundred then passed. |
+
 ## Patterns of keys among the settings
 
 Two tests of settings run over every flag, and `rewind --match` failed both: a pattern is never mended, and may look like a login. They now leave patterns out, and `a_pattern_of_keys_is_taken_as_it_is_or_refused` covers those.

@@ -42,8 +42,8 @@ The simulator's `evening --burst 150 --patience-ms 250`, seed 0, gives these ans
 
 ## What is left
 
-- **A gateway recovers only in part.** In one trace, with the pool's links full, its door stayed narrow and 5 to 25% of answers were wasted. That is under the quarter that shortens the span, so the span kept widening.
-  Answers fell from about 12,000 in 100 ms at a span of 15 ms to 7,000 at 45 ms, which points to reads that are sent twice. But with [C67](stalled-members.md) two runs on an overloaded machine still recovered only 49 and 64%. Repeat that on a quiet one, and then try widening only while nobody gives up.
+- **A gateway recovered only in part,** until [S251](rounds.md#gateways). In one trace, with the pool's links full, its door stayed narrow and 5 to 25% of answers were wasted. That is under the quarter that shortens the span, so the span kept widening.
+  Answers fell from about 12,000 in 100 ms at a span of 15 ms to 7,000 at 45 ms, which points to reads that are sent twice. But with [C67](stalled-members.md) two runs on an overloaded machine still recovered only 49 and 64%.
 - Owners have no door for their channels, so a gateway and direct clients do not share a node fairly.
 - A read that has been admitted is still made if its client leaves, and the hedge's 15 ms still include its wait for a turn. Under the door, a read cost 1,170 pool bytes, as at rest.
 - While over an eighth of requests are stalled, the door is open, and does nothing against overload.

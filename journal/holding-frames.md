@@ -1,5 +1,7 @@
 # Holding frames for a common tick
 
+[Rounds](rounds.md) have replaced the tick and its trials.
+
 ## The problem
 
 At moderate rates a request had a turn to itself, and so two or three frames of its own. The servers handled 6.9 packets a request, against Valkey's 2.0, and 16 nodes used

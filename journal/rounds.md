@@ -82,3 +82,14 @@ A window allows 50 ms of such waits. Replies are in order, and a refusal would b
 - With a tenth wasted, the span went on widening to over 50 ms.
 
 The earlier guess was that reads were sent twice. In the door's own model, a slow seventh left 12% of the capacity served in time, and now leaves over 85%.
+
+Real processes on four busy cores: three compute nodes, three memory nodes with links of 60 Mbit/s, and clients that time out after 250 ms. The load was 60% of capacity, then 150% for 3 s. The two changes were timed only together.
+
+| | Of capacity, in the burst | Answered 6 to 11 s later |
+|---|---|---|
+| Through a gateway, before | 69, 44 and 36% | 56, 57 and 53% |
+| **After** | 33, 39 and 65% | **100% each time** |
+| Direct, before | 53 and 54% | 100% |
+| After, one run | 48% | 100% |
+
+The burst itself is served no better, and that is short of the 70% that was the aim. A gateway's median, of 1.7 to 1.9 times a direct client's, was not measured again.
