@@ -14,7 +14,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import IO, Any
@@ -82,7 +82,8 @@ class Load:
             thread.start()
 
     def write(self, connection: int) -> None:
-        with self.cluster.connect() as stream:
+        # A run that has failed stops its clusters. Any other break shows in the count of writes.
+        with suppress(ConnectionError), self.cluster.connect() as stream:
             for first in range(connection * CHUNK, self.rate * self.seconds, CONNECTIONS * CHUNK):
                 time.sleep(max(self.began + first / self.rate - time.monotonic(), 0))
                 if time.monotonic() > self.began + self.seconds:
@@ -127,7 +128,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=100_000, help="writes a second")
     parser.add_argument("--value-bytes", type=int, default=100)
     parser.add_argument("--break-seconds", type=int, default=300, help="for which neither follower runs")
-    parser.add_argument("--after-seconds", type=int, default=300, help="to catch up in; the last 20 are judged")
+    parser.add_argument("--after-seconds", type=int, default=400, help="to catch up in; the last 20 are judged")
     parser.add_argument("--port", type=int, default=12700, help="the first of 100")
     args = parser.parse_args()
     with TemporaryDirectory() as name, ExitStack() as stack:

@@ -45,5 +45,6 @@ mod source_hash;
 mod spill;
 pub mod standby;
 mod unnamed_file;
+mod warnings;
 mod wholeness;
 mod writing;

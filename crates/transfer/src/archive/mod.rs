@@ -21,13 +21,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Error, Result, ensure};
 use tenure_archive::{Archive, Commit, Ledger};
-use tracing::{info, warn};
+use tracing::info;
 
 use self::metrics::Status;
 use crate::cluster::Cluster;
 use crate::follow::lock;
 use crate::options::Options;
 use crate::replay::Stop;
+use crate::warnings::Warnings;
 
 const COMMIT_PERIOD: Duration = Duration::from_secs(1);
 /// A commit that has this much does not wait for its time.
@@ -38,7 +39,6 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(3);
 const MOST_PATIENCE: Duration = Duration::from_secs(24);
 const USUAL_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
 const SHORTEST_KEEP: Duration = Duration::from_secs(2);
-const WARNING_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -208,20 +208,5 @@ impl Term {
             }
         }
         Ok(())
-    }
-}
-
-/// For trouble that is tried again, and must not flood the log.
-#[derive(Default)]
-pub(crate) struct Warnings {
-    given_at: Option<Instant>,
-}
-
-impl Warnings {
-    pub fn give(&mut self, error: &Error) {
-        if self.given_at.is_none_or(|at| at.elapsed() >= WARNING_PERIOD) {
-            warn!("{error:#}; trying again");
-            self.given_at = Some(Instant::now());
-        }
     }
 }

@@ -18,13 +18,13 @@ use tracing::warn;
 use self::cursor::{Cursor, CursorFile, Feed, checksum};
 use self::lines::{Key, Line, Place, Record, Shown, Update};
 use self::output::Output;
-use crate::archive::Warnings;
 use crate::log_page::slots_of;
 use crate::parts;
 use crate::replay::copy::Copy;
 use crate::replay::{Mirror, POLL_PERIOD, PageChanges, Stop, advance, await_first_copy, has_pages};
 use crate::rewind::newest_for;
 use crate::selection::{Selection, parse_database};
+use crate::warnings::Warnings;
 
 /// A change of a collection with more members is printed as an update.
 const MOST_WHOLE_MEMBERS: u64 = 1000;

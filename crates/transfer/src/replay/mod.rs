@@ -14,7 +14,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tenure_archive::{Archive, Commit, Follower, Next, StoreFailure};
 
 pub(crate) use self::mirror::{Large, Mirror, PageChanges, has_pages};
-use crate::archive::Warnings;
+use crate::warnings::Warnings;
 
 pub(crate) const POLL_PERIOD: Duration = Duration::from_millis(100);
 

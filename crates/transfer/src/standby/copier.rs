@@ -15,7 +15,6 @@ use tracing::{info, warn};
 use super::requests::Writer;
 use super::round::{Round, Slot};
 use super::state::{Position, Term};
-use crate::archive::Warnings;
 use crate::catalog::{Catalog, Copied};
 use crate::cluster::Cluster;
 use crate::deadlines::time_of;
@@ -26,6 +25,7 @@ use crate::pace::Pace;
 use crate::record::is_data;
 use crate::replay::copy::Copy;
 use crate::replay::{Mirror, POLL_PERIOD, PageChanges, Stop, advance, await_first_copy, has_pages};
+use crate::warnings::Warnings;
 
 const JOB_SLOTS: usize = 256;
 const JOB_BYTES: usize = 1 << 20;

@@ -20,12 +20,12 @@ use tracing::{info, warn};
 use self::copier::Copier;
 use self::state::{Displaced, State, Term};
 pub use self::state::{Summary, state_key};
-use crate::archive::Warnings;
 use crate::cluster::Cluster;
 use crate::follow::lock;
 use crate::monitoring;
 use crate::options::Options;
 use crate::replay::{POLL_PERIOD, Stop};
+use crate::warnings::Warnings;
 
 const LOSS_PERIOD: Duration = Duration::from_secs(5);
 const BEAT_PERIOD: Duration = Duration::from_secs(1);
