@@ -111,6 +111,11 @@ impl Commit {
         self.packs.iter().filter_map(|pack| Some(pack.seconds?.1)).max()
     }
 
+    /// About when it was made. The coverage alone stands still in a gap.
+    pub fn latest(&self) -> Second {
+        self.last_batch().unwrap_or_default().max(self.newest_base.previous()).max(self.coverage.until)
+    }
+
     /// A second before which all was written that this commit adds, if `newest` tells of one. H6: a batch with no time may
     /// belong to any second of the hole that follows it.
     pub fn written_before(&self, newest: &Commit) -> Option<Second> {

@@ -238,13 +238,19 @@ impl<'a> Printer<'a> {
         if self.mirror.is_none() && batches.iter().flat_map(|batch| &batch.keys).any(needs_pages) {
             self.mirror = Some(Mirror::load(self.archive, &self.last, JOBS)?);
         }
-        for (number, batch) in batches.into_iter().enumerate() {
-            self.print_batch(
-                Place { commit: commit.number, batch: Some(number), second: batch.second },
-                batch,
-            )?;
-        }
+        // A partition's batches from after a gap follow its line.
+        let (based, others) = batches.into_iter().enumerate().partition(|(_, batch)| batch.is_based);
+        let print_all = |printer: &mut Self, batches: Vec<(usize, Saved)>| {
+            batches.into_iter().try_for_each(|(number, batch)| {
+                printer.print_batch(
+                    Place { commit: commit.number, batch: Some(number), second: batch.second },
+                    batch,
+                )
+            })
+        };
+        print_all(self, based)?;
         self.tell_gaps(&gaps)?;
+        print_all(self, others)?;
         self.last = commit;
         if !whole_again.is_empty() {
             self.mirror = None;
@@ -291,7 +297,7 @@ impl<'a> Printer<'a> {
     fn copy(&mut self, partitions: &[u16]) -> Result<()> {
         let Printer { archive, selection, output, last, stop, .. } = self;
         let copy = Copy { archive, commit: last, matches: &|key| selection.has(key), jobs: JOBS };
-        let place = Place { commit: last.number, batch: None, second: last.coverage.until };
+        let place = Place { commit: last.number, batch: None, second: last.latest() };
         for share in copy.shares(partitions)? {
             // They wait until the share has been checked.
             let mut unannounced = share.chunk_by(|one, next| one + 1 == *next);
