@@ -206,24 +206,43 @@ Models that wrote none of these changes judged them, unless a row says otherwise
 
 ## Changes since `7efdb31b`
 
-| Test | Change |
+A model that wrote none of these changes read every test that lost lines, up to `d3c8e09c`. [An earlier reading](checks-of-changed-tests.md#from-7efdb31b-to-a858e1ad) covers part of them.
+
+| Test | Verdict |
 |---|---|
-| The simulator's count of takeovers from healthy owners, in `a_slow_disk_deposes_nobody` and the evening | The old count was wrong in 3 of 400 seeds of slow disks. After the last blackout the heirs tied, and a retry counted against one that never had the partition. It now excuses a takeover only from a machine that is not the last to have got the partition, within 3 s of one from a failed owner. Before, it excused any worker that took a partition from itself, so the new form is **looser** about who retries, and stricter about an owner of long standing. None of 300 seeds counts one now. **A weak spot:** it also excuses deposing a healthy heir that is still loading. The lines that it reads do not tell that from a tied race. |
+| The simulator's count of takeovers from healthy owners | The first form was wrong in 3 of 400 seeds of slow disks: heirs tied, and a retry counted against one that never had the partition. The second was **looser**, since it also excused deposing a healthy heir that was loading. **Restored:** that heir must have logged its own failure before its rival began. All 20 excused takeovers in 400 seeds and 8 evenings had that order. The third form counts none in 1,000 seeds. No fault was planted to show it counting one. |
+| `a_full_pool_says_so_and_takes_deadlines`, from twenty keys to eight | **Looser, and it hid [B690](bugs/B690-full-pool-stops-taking-expire.md).** The old form was too strict only in wanting all twenty at once. With each `OOM` tried again for a minute, it still failed 2 runs of 6. It stays at eight, and a script has the rest. |
+| The two tests over every flag, which leave out `rewind --match` | Rightly: a pattern is never mended, and may look like a login. No earlier flag is left out. But its own test had lost the variable, and an empty one. **Restored.** |
+| `the_dashboard_the_alerts_and_the_autoscaler…` | It asked for one metric in each file, not two. **Restored** for the three files that it had. |
+| `an_heir_learns_of_the_reader_of_an_idle_partition` (`b824f41a`) | As strict. The old form was wrong: a second round expected absent keys that the first had written. |
+| `steering/shelf.rs`, `recipe.rs`, `cluster.rs`, `faults.rs`, `drills/mod.rs`, the store's rig | No check or fault is gone. A shelf lists the same partitions unless a test plants leftovers. |
+| `drills/reserves.rs` | Stricter. Its new check goes by a probe's name, and would pass unseen if that were renamed. |
+| `drills/forwarding.rs` | Its steady weather hid B582. That went with B582's fix. |
+| Hellos, `earlier_fronts.rs`, both `wire` tests, `bench.rs`, `evening.rs`, and three of `cli` | As strict, or stricter. The cases of peer protocol 4 went with it. |
 
-## Rounds of frames
+### A write that is still being saved
 
-| Test | Change |
+`a_write_that_is_said_to_have_ended_is_not_still_being_saved` freezes a memory node so that writes are in flight when a link breaks. With bridges it once gave up waiting for 64 such writes.
+It now runs on a pool that has too few segments for side logs, and asserts that nothing was bridged. Each cell is five runs, on four busy cores. B95's fix was undone by asking in another session.
+
+| Form and build | Rounds until 64 writes had ended | Failures with the fix undone |
+|---|---|---|
+| Old, on 7efdb31b, which has no bridges | 2 each time | |
+| Old, with bridges | 2 to 11, and 1 to 16 with the fix undone | 0 |
+| New | 1 or 2 | 2 |
+
+So bridges did starve the old form, though never for its whole minute here, and had blinded it. The new form is stricter, and still needs luck: the cut ends the wait in about 60 ms.
+The guard `ended_write_lands_later` hangs every journal instead. It showed the bug in 2 runs of 2 with the fix undone, and passed 22 of 22 with it.
+
+## Changes since `d3c8e09c`
+
+The same model read these as they came.
+
+| Test | Verdict |
 |---|---|
-| The simulator's `ticks.rs`, now `lone_store/frames.rs` | The tick and its trials are gone, and so are the trials' five unit tests. **Looser** on quick networks, where it no longer bounds an open load's frames, and with 3 members at 1 ms (0.25 at 20,000 a second, not 0.2 at 35,000). Stricter on slow ones. [The journal](rounds.md) has both designs' counts. |
-| C67's ignored test in the store | Replaced by two in simulated time. |
-| The simulator's trap for wipes | It took the rest of a partly sent page for a wipe, and so cut a cycle's connection in 5 seeds of 200 of `cut-frees`. It now also needs a segment's address and length. The four seeds among the first hundred then passed. |
-
-## Patterns of keys among the settings
-
-Two tests of settings run over every flag, and `rewind --match` failed both: a pattern is never mended, and may look like a login. They now leave patterns out, and `a_pattern_of_keys_is_taken_as_it_is_or_refused` covers those.
-No earlier flag is left out. Nobody else has checked this change.
-
-## A write that is still being saved
-
-`a_write_that_is_said_to_have_ended_is_not_still_being_saved` freezes a memory node so that writes are in flight when a link breaks. With bridges it once gave up waiting for 64 such writes, since a frozen member no longer holds a write.
-It now runs on a pool that has too few segments for side logs, and asserts that nothing was bridged. Its timing, counts and check are the same.
+| `a_half_close_is_timed_from_its_own_pipeline` | **Reversed, with its rule (S20).** A slow network gives a time-out the same bytes at the same times, so the old form asked for B582. The new one wants the refusal and an absent key, with no excuse for a slow run. Programs can notice this. |
+| The sabotage `S22.age` | No answer rests on that age now. `S22.young` and `S20.later` take its place, and their drill has its bad weather back. |
+| The disks' shims, `power.c` and `stall.c` | They saw neither vectored writes nor `O_DSYNC`, so the new disk path would have passed untested. They now see both. A shim that ignores either file's syncs is caught within four cuts. |
+| The planner's tests of relays | **Changed, with their rules (M40, M41).** Relays may stay 2 to 7 s after the load, where they had to be gone in 2, and no surplus is dropped. No fault test. |
+| The planner's two tests of its pace | Replaced with the budget of bytes. Two evenings now bound the time that moves take. |
+| `slow_takeovers_from_a_lost_zone…`, the drills of bridges and seats | As strict. A quarter of the drills' handovers still go through the pool. |
