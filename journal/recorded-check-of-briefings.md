@@ -11,7 +11,7 @@ It aimed at briefings and the pace of moves, relays, the memory node's new write
 | [B691](bugs/B691-feed-skips-bridged-states.md) | `tenure changes` skips acknowledged states that were bridged | The feed |
 | [B690](bugs/B690-full-pool-stops-taking-expire.md) | A full pool can stop taking `EXPIRE` for good | B529's fix |
 
-Two smaller things in the feed were seen once. With `--resync`, the lines that follow a gap in one commit came before its `gap` line. And a copy after a gap had the time at which the gap began, 29 s before its contents.
+Two smaller things in the feed were seen once. With `--resync`, the lines that follow a gap in one commit came before its `gap` line. And a copy after a gap had the time at which the gap began, 29 s before its contents. Both are fixed.
 
 ## What is promised, and what checks it
 
@@ -73,6 +73,8 @@ One more run, with 2,055 briefed handovers, has no verdict, because its folder w
 | `impatience`, `waits node front` | 263,082 answers with 550 given up; 900 abandoned writes, of which 822 never ran and 78 ran in time |
 | `hot_reads`, `pipelines`, `slow_moves`, `order_chaos` | 833,172, 408,721, 78,314 and 52,141 answers |
 | `sweeps full=1`, `messages`, `rewinds` | 36,629 answers through 28 faults; 39,137 messages; 20 rewinds |
+| `sweeps`, `events`, `forwarding`, `wholeness` | 118,250 answers through 28 faults; 479,704 events heard; 43,910 reads; 283,200 requests and 6 repairs |
+| `gateways`, `strike`, `folds`, `few_hash_bits`, `damage_verbs` | Right, once each |
 | The outside scripts of B500 to B529 | 25 of 27 passed. B508 showed, and is open. B506 needs a build of 65813d0e, which was not at hand. |
 | Ten bad settings for `changes` and `standby` | Nine got clear errors. `--match '['` exits 0 and matches nothing. |
 
