@@ -9,6 +9,7 @@ mod busyness;
 mod carousel;
 mod chores;
 mod clock;
+mod cores;
 mod descriptors;
 pub mod hooks;
 mod mailbox;

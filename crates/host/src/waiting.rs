@@ -16,12 +16,15 @@ use std::time::Duration;
 use rustix::event::epoll;
 use rustix::time::Timespec;
 
+use crate::cores::OwnCore;
 use crate::{Busyness, Instant, latest_reading};
 
 /// The longest that a thread polls, and the longest wait that counts as short.
 const BRIEF: Duration = Duration::from_micros(250);
 /// A thread that keeps the core for longer does not take turns, and giving way to it again would only starve this one.
 const LONGEST_TURN: Duration = Duration::from_millis(2);
+/// Giving way takes longer only if another thread has run.
+const LONE_YIELD: Duration = Duration::from_micros(20);
 /// One short wait earns one point and one long wait costs this many; a thread polls while it has half the most.
 const LONG_WAIT_PENALTY: u32 = 4;
 const MOST_POINTS: u32 = 64;
@@ -52,6 +55,7 @@ pub(crate) struct Waiter {
     woke_at: Option<Instant>,
     recent_work: Duration,
     recent_waits: Duration,
+    core: OwnCore,
 }
 
 impl Waiter {
@@ -89,6 +93,9 @@ impl Waiter {
             if began - yielded_at > LONGEST_TURN {
                 self.points = 0;
             }
+            self.core.keep(began, began - yielded_at > LONE_YIELD);
+        } else if self.points == 0 && self.recent_work < self.recent_waits {
+            self.core.give_up();
         }
         busyness.borrow_mut().end_turn(turn, began - ended, has_work_left);
         loop {

@@ -1,0 +1,100 @@
+//! S230: two threads that poll never share a core for long while one that they may use has none.
+//!
+//! A thread that has slept is often woken on its waker's core. If both then poll, each runs at half speed, and every client
+//! of a memory node waits. The kernel takes up to half a second to part them: both are always warm in the cache, and on a full
+//! machine it stops looking for idle cores. So a thread that polls claims its core, by a name that all processes see, and leaves
+//! a core that another has claimed as soon as it has had to wait there.
+//!
+//! Nothing stays pinned. The kernel may move a thread away from any other program, and the claim follows it.
+//! See journal/sharing-cores.md.
+
+use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::time::Duration;
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+
+use crate::Instant;
+use crate::descriptors::Counted;
+
+/// Trying one core takes about 5 µs, so a thread that finds none spends under 1% of its time on that.
+const REST_PER_TRY: Duration = Duration::from_millis(1);
+
+/// The kernel frees the name when the socket closes, however its process ends.
+struct Claim {
+    core: usize,
+    _name: UnixDatagram,
+    _counted: Counted,
+}
+
+/// One thread's hold on a core.
+pub(crate) struct OwnCore {
+    /// Of the names. Threads that share it keep apart.
+    prefix: String,
+    claim: Option<Claim>,
+    next_try: Instant,
+    has_waited: bool,
+}
+
+impl Default for OwnCore {
+    fn default() -> OwnCore {
+        OwnCore::among("tenure-core".to_owned())
+    }
+}
+
+impl OwnCore {
+    fn among(prefix: String) -> OwnCore {
+        OwnCore { prefix, claim: None, next_try: Instant::default(), has_waited: false }
+    }
+
+    /// For each turn of a thread that polls. `has_waited` is whether another thread has just had its core.
+    pub fn keep(&mut self, now: Instant, has_waited: bool) {
+        let here = sched_getcpu();
+        if self.claim.as_ref().is_some_and(|claim| claim.core == here) {
+            self.has_waited = false;
+            return;
+        }
+        self.has_waited |= has_waited;
+        if now < self.next_try {
+            return;
+        }
+        self.next_try = now + REST_PER_TRY;
+        if !self.try_to_claim(here) && std::mem::take(&mut self.has_waited) {
+            // It is only tuning, so a sandbox that forbids it will do.
+            _ = self.leave();
+        }
+    }
+
+    pub fn give_up(&mut self) {
+        self.claim = None;
+    }
+
+    fn try_to_claim(&mut self, core: usize) -> bool {
+        let name = SocketAddr::from_abstract_name(format!("{}-{core}", self.prefix));
+        let Ok(name) = name.and_then(|name| UnixDatagram::bind_addr(&name)) else { return false };
+        self.claim = Some(Claim { core, _name: name, _counted: Counted::own() });
+        true
+    }
+
+    /// Goes back to the core that it has claimed, or else to one that nobody has.
+    fn leave(&mut self) -> io::Result<()> {
+        let allowed = sched_getaffinity(None)?;
+        self.claim.take_if(|claim| !allowed.is_set(claim.core));
+        let mut cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
+        while self.claim.is_none() {
+            let Some(core) = cores.next() else { return Ok(()) };
+            self.next_try = self.next_try + REST_PER_TRY;
+            self.try_to_claim(core);
+        }
+        self.claim.as_ref().map_or(Ok(()), |claim| move_to(claim.core, &allowed))
+    }
+}
+
+/// The thread is there when this returns, and free to be moved again.
+fn move_to(core: usize, allowed: &CpuSet) -> io::Result<()> {
+    let mut only = CpuSet::new();
+    only.set(core);
+    sched_setaffinity(None, &only)?;
+    Ok(sched_setaffinity(None, allowed)?)
+}
