@@ -154,6 +154,7 @@ const SABOTAGES: &[&str] = &[
     "S30.count",
     "S30.doubt",
     "S31",
+    "S231",
     "S200",
     "C1.one",
     "C2.lease",

@@ -214,11 +214,12 @@ impl Partition {
         attempt: &mut Attempt,
     ) -> Result<Option<Saved>, Error> {
         let (segments, authority) = (self.segments(), &self.authority);
-        let sent = self.log.borrow_mut().overlap.sent.pop_front().map(|sent| (sent.encoded, sent.writing));
-        if let Some((encoded, writing)) = sent {
-            let written = self.await_copies(writing).await;
-            let is_saved = self.extend_run(&encoded, written, &mut Vec::new(), attempt)?;
-            return Ok(is_saved.then_some(Saved { encoded, _linked: Vec::new() }));
+        let sent =
+            self.log.borrow_mut().overlap.sent.pop_front().map(|it| (it.encoded, it.writing, it.linked));
+        if let Some((encoded, writing, linked)) = sent {
+            let (written, mut linked) = (self.await_copies(writing).await, Vec::from_iter(linked));
+            let is_saved = self.extend_run(&encoded, written, &mut linked, attempt)?;
+            return Ok(is_saved.then_some(Saved { encoded, _linked: linked }));
         }
         if !authority.may_send() {
             Box::pin(authority.await_sending(now() + PATIENCE)).await?;
@@ -278,7 +279,7 @@ impl Partition {
                 if encoded.pieces.len() == 1 {
                     self.log.borrow_mut().overlap.add(&encoded);
                 }
-                let written = self.await_copies(self.send(&encoded, &links)).await;
+                let written = self.await_copies(self.send(&encoded.pieces, &links)).await;
                 self.extend_run(&encoded, written, &mut fresh, attempt)?
             }
             Some(_) => Box::pin(self.open_run(&encoded, &links, &mut fresh, attempt)).await?,
@@ -287,9 +288,9 @@ impl Partition {
     }
 
     #[inline]
-    pub(super) fn send(&self, encoded: &Encoded, links: &[Link]) -> Writing {
+    pub(super) fn send(&self, pieces: &[Piece], links: &[Link]) -> Writing {
         // C12: a deposed owner that went on appending could outrun its heir's re-stamp for ever.
-        let writing = self.segments().start_writing(self.id, &encoded.pieces, links);
+        let writing = self.segments().start_writing(self.id, pieces, links);
         self.authority.confirm(self.segments().pool.moment());
         writing
     }
@@ -327,9 +328,11 @@ impl Partition {
         if written == Written::Saved && self.counts_as_saved(encoded) {
             return Ok(true);
         }
-        if std::mem::take(&mut self.log.borrow_mut().overlap).batches > 1 {
+        let overlap = std::mem::take(&mut self.log.borrow_mut().overlap);
+        if overlap.batches > 1 {
             hooks::probe("log: followers failed with the batch ahead of them");
         }
+        linked.extend(overlap.sent.into_iter().filter_map(|follower| follower.linked));
         attempt.is_in_doubt |= written != Written::Refused && !hooks::sabotaged("S3.append");
         if matches!(written, Written::Refused | Written::Disputed) {
             hooks::probe("log: an append was fenced");
@@ -358,7 +361,7 @@ impl Partition {
         fresh: &mut [Claimed],
         attempt: &mut Attempt,
     ) -> Result<bool, Error> {
-        let writing = self.await_copies(self.send(encoded, links));
+        let writing = self.await_copies(self.send(&encoded.pieces, links));
         hooks::probe("cut: a new run's first record was sent");
         let is_saved = hooks::sabotaged("C7.early") || writing.await == Written::Saved;
         // C13: a copy that has restarted since it answered may have been checked already.
@@ -458,6 +461,7 @@ impl Partition {
         if (log.end.offset as usize) < due_at
             || !log.spares.is_empty()
             || log.is_fetching_spare
+            || log.overlap.has_crossed
             || self.site.is_full()
         {
             return;

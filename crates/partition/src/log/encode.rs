@@ -23,7 +23,7 @@ pub(super) struct Encoded {
     /// For each write: how many records it has.
     fragments: SmallVec<[u32; 4]>,
     /// Of the batch's records in its last segment.
-    listings: SmallVec<[Listing; 4]>,
+    pub listings: SmallVec<[Listing; 4]>,
     pub end: Cursor,
     opens_run: bool,
 }
@@ -31,6 +31,10 @@ pub(super) struct Encoded {
 impl Encoded {
     pub fn records(&self) -> usize {
         self.pointers.len()
+    }
+
+    pub fn last_review_at_ms(&self) -> u64 {
+        self.reviews_at_ms[self.pieces.len() - 1]
     }
 
     pub fn end_in(&self, run: u64) -> LogPosition {
@@ -73,12 +77,14 @@ impl Partition {
             Some(opening) => {
                 let at = fresh.next().expect("room was made");
                 opening.encode(Place::new(self.id, at.segment, at.offset), bytes);
-                (at, log.chain.open_slot().wrapping_add(1), &[][..], u64::MAX)
+                (at, log.chain.open_slot().wrapping_add(1), [&[][..]; 2], u64::MAX)
             }
             None => {
                 let review_at_ms = log.chain.links.back().expect("a chain has an open segment").review_at_ms;
-                let end = log.overlap.end.or(log.cursor);
-                (end.expect("the run is open"), log.chain.open_slot(), &log.listings[..], review_at_ms)
+                let review_at_ms = review_at_ms.min(log.overlap.review_at_ms.unwrap_or(u64::MAX));
+                let end = log.overlap.end.or(log.cursor).expect("the run is open");
+                let slot = log.chain.open_slot().wrapping_add(log.overlap.has_crossed.into());
+                (end, slot, log.listed(), review_at_ms)
             }
         };
         let (mut pieces, mut reviews_at_ms, mut review_at_ms) = (SmallVec::new(), SmallVec::new(), u64::MAX);
@@ -90,13 +96,13 @@ impl Partition {
                 let footer = Footer {
                     next: next.segment,
                     earliest_deadline_ms: earlier_review_ms.min(review_at_ms),
-                    listings: &[listed, &listings[..]].concat(),
+                    listings: &[listed[0], listed[1], &listings[..]].concat(),
                 };
                 footer.encode(Place::new(self.id, at.segment, offset), offset, segment_bytes, bytes);
                 pieces.push(Piece { at, bytes: bytes.split().freeze() });
                 reviews_at_ms.push(std::mem::replace(&mut review_at_ms, u64::MAX));
                 listings.clear();
-                (at, slot, listed, earlier_review_ms) = (next, slot.wrapping_add(1), &[], u64::MAX);
+                (at, slot, listed, earlier_review_ms) = (next, slot.wrapping_add(1), [&[][..]; 2], u64::MAX);
             }
             let (write, offset) = (&writes[step.write], at.offset + bytes.len());
             let value = write.value.as_ref().map_or(&[][..], |value| &value.bytes[step.part.clone()]);

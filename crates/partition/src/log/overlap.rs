@@ -7,44 +7,55 @@
 //! A root that ends the run before a batch leaves out its followers too. So they are in doubt exactly while it is, and afterwards it
 //! is as if they had never been sent.
 //!
-//! Only batches within one segment overlap. So a copy that breaks off between two segments has no whole batch that is unsaved.
+//! S231: a batch that **crosses** into the next segment overlaps like any other, or each segment's end would hold up its partition
+//! for two round trips. Its part in the new segment is sent first. Otherwise a copy could have the link and not that part, and would end
+//! in the claim's marker, which counts none of the unsaved batches before it. A batch that needs more segments, or a claim, goes alone.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
+use smallvec::SmallVec;
 use tenure_host::hooks;
 use tenure_pool::Lane;
 
-use super::Write;
 use super::append::purpose_of;
 use super::encode::{Encoded, records_length};
 use super::layout::lay_out;
+use super::{Log, Write};
 use crate::Partition;
+use crate::format::footer::Listing;
 use crate::format::record::MARKER_BYTES;
-use crate::segments::{Cursor, Writing};
+use crate::segments::{Cursor, Piece, Writing};
+use crate::space::Claimed;
 
 /// Of one partition. Every lookup of a pending write searches them all.
 pub(super) const MOST_IN_FLIGHT: u8 = 8;
 
-/// The batches that have been sent to the open segment, and are not yet saved.
+/// The batches that have been sent, and are not yet saved.
 #[derive(Default)]
 pub(super) struct Overlap {
     pub batches: u8,
     records: usize,
     /// After the last, if there are any.
     pub end: Option<Cursor>,
+    /// One of them crosses, so `end` is in a segment that the chain lacks.
+    pub has_crossed: bool,
+    /// Of their records in the segment of `end`, for its footer.
+    pub listings: Vec<Listing>,
+    pub review_at_ms: Option<u64>,
     /// In order, but without one that an append is waiting for.
     pub sent: VecDeque<Sent>,
 }
 
-/// Its piece no longer has its bytes.
+/// Its pieces no longer have their bytes.
 pub(super) struct Sent {
     pub encoded: Encoded,
     pub writing: Writing,
     /// For a bridge, which must open with every batch that has left (C62).
     pub writes: Rc<Vec<Write>>,
+    /// The segment that it crosses into. C11: no sweep takes that before the index reaches it.
+    pub linked: Option<Claimed>,
 }
 
 impl Overlap {
@@ -52,18 +63,39 @@ impl Overlap {
     pub fn add(&mut self, batch: &Encoded) {
         (self.batches, self.records, self.end) =
             (self.batches + 1, self.records + batch.records(), Some(batch.end));
+        if batch.pieces.len() > 1 {
+            assert!(!self.has_crossed, "S231: batches in flight lie in two segments at most");
+            (self.has_crossed, self.review_at_ms) = (true, None);
+            self.listings.clear();
+        }
+        self.listings.extend_from_slice(&batch.listings);
+        self.review_at_ms = Some(self.review_at_ms.unwrap_or(u64::MAX).min(batch.last_review_at_ms()));
     }
 
-    /// One that spans segments was never added, and has no followers.
+    /// One that went alone over several segments was never added.
     #[inline]
     pub fn remove_oldest(&mut self, batch: &Encoded) {
         if self.batches > 1 {
             (self.batches, self.records) = (self.batches - 1, self.records - batch.records());
+            self.has_crossed &= batch.pieces.len() == 1;
+            if !self.has_crossed {
+                self.listings.drain(..batch.listings.len());
+            }
         } else {
             (self.batches, self.records, self.end) = (0, 0, None);
+            (self.has_crossed, self.review_at_ms) = (false, None);
+            self.listings.clear();
             // Rewinds the ring to the place that is in the processor's cache.
             self.sent.clear();
         }
+    }
+}
+
+impl Log {
+    /// The records before the next batch in its first segment: those that are saved, and those that are not.
+    #[inline]
+    pub(super) fn listed(&self) -> [&[Listing]; 2] {
+        [if self.overlap.has_crossed { &[] } else { &self.listings }, &self.overlap.listings]
     }
 }
 
@@ -91,35 +123,63 @@ impl Partition {
         let (segments, log) = (self.segments(), self.log.borrow());
         let (Some(open), records) = (self.open_cursor(), log.overlap.records) else { return false };
         let end = log.overlap.end.unwrap_or(open);
-        let steps = lay_out(&segments.geometry, end.offset, log.listings.len() + records, writes);
+        let [saved, unsaved] = log.listed();
+        let steps = lay_out(&segments.geometry, end.offset, saved.len() + unsaved.len(), writes);
+        let next = match steps.iter().filter(|step| step.opens_segment).count() {
+            0 => None,
+            1 if let Some(spare) = self.spare_to_cross_into(&log, end) => Some(spare),
+            _ => return false,
+        };
         let has_room_for_puts = || {
             self.has_index_room(records + steps.len())
                 && !self.tail_is_at_limit()
                 && self.borrowed_log_segment().is_none()
         };
         let may_go = (!log.has_unsaved_batch() || self.takes_follower())
-            && !steps.iter().any(|step| step.opens_segment)
             && self.authority.is_past_bridge()
             && self.authority.may_send()
             && !self.is_unfit(open)
             && (!has_puts || has_room_for_puts());
-        let Some(links) = may_go.then(|| segments.live_links(end, Lane::Request)).flatten() else {
+        let is_reversed = !hooks::sabotaged("S231");
+        let first = next.filter(|_| is_reversed).unwrap_or(end);
+        let Some(links) = may_go.then(|| segments.live_links(first, Lane::Request)).flatten() else {
             return false;
         };
         if log.overlap.batches > 0 {
             hooks::probe("log: a batch followed one in flight");
+            if next.is_some() {
+                hooks::probe("log: a follower crossed into the next segment");
+            }
         }
         drop(log);
+        let mut linked = next.map(|_| self.log.borrow_mut().spares.remove(0));
+        linked.iter_mut().for_each(Claimed::keep);
 
         let bytes = &mut *self.site.scratch.borrow_mut();
         bytes.reserve(records_length(&steps) + MARKER_BYTES);
-        let mut encoded = self.encode(&steps, writes, None, std::iter::empty(), bytes);
-        let writing = self.send(&encoded, &links);
-        encoded.pieces[0].bytes = Bytes::new();
+        let mut encoded = self.encode(&steps, writes, None, next.into_iter(), bytes);
+        let mut pieces = SmallVec::<[Piece; 2]>::from_iter(
+            encoded
+                .pieces
+                .iter_mut()
+                .map(|piece| Piece { at: piece.at, bytes: std::mem::take(&mut piece.bytes) }),
+        );
+        if is_reversed {
+            pieces.reverse();
+        }
+        let writing = self.send(&pieces, &links);
         let overlap = &mut self.log.borrow_mut().overlap;
         overlap.add(&encoded);
-        overlap.sent.push_back(Sent { encoded, writing, writes: writes.clone() });
+        overlap.sent.push_back(Sent { encoded, writing, writes: writes.clone(), linked });
         true
+    }
+
+    /// The footer lists every record of its segment, so none may be between the overlap and the index.
+    #[cold]
+    fn spare_to_cross_into(&self, log: &Log, end: Cursor) -> Option<Cursor> {
+        let may_cross = !log.overlap.has_crossed && self.is_log_published();
+        let spare = log.spares.first().map(Claimed::cursor);
+        spare.filter(|&spare| may_cross && spare.shares_boots_with(end) && !self.is_unfit(spare))
     }
 
     /// Takes the outcome of the oldest batch that [has been sent](Self::send_now), as [`Self::append_as`] would, if both copies have

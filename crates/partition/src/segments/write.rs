@@ -133,7 +133,7 @@ impl Leg {
 }
 
 impl Writing {
-    /// For one piece. True once every copy has it. After false, [`Writing::outcome`] tells more.
+    /// True once every copy has every piece. After false, [`Writing::outcome`] tells more.
     #[inline]
     pub fn poll_saved(&mut self, context: &mut Context<'_>) -> Poll<bool> {
         for leg in self.legs.iter_mut().flatten() {

@@ -433,7 +433,7 @@ impl Recipe {
             "C8.complete" => Recipe::Drill(Drill::NoRoomToSettle),
             "C7.believed" => Recipe::Drill(Drill::AnswerAfterTheCut),
             "C9" | "S3.append" => Recipe::Drill(Drill::RefusedByOne),
-            "S30.count" | "S30.doubt" | "S31" => Recipe::Drill(Drill::Overlaps),
+            "S30.count" | "S30.doubt" | "S31" | "S231" => Recipe::Drill(Drill::Overlaps),
             "S200" => Recipe::NodesInTurn,
             "S4.half" | "S28" => Recipe::HotKey,
             "S5.absent" => Recipe::FlippedBits,
