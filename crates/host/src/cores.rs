@@ -98,3 +98,38 @@ fn move_to(core: usize, allowed: &CpuSet) -> io::Result<()> {
     sched_setaffinity(None, &only)?;
     Ok(sched_setaffinity(None, allowed)?)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn threads<const COUNT: usize>() -> [OwnCore; COUNT] {
+        let prefix = format!("tenure-test-{}", rand::random::<u64>());
+        [(); COUNT].map(|()| OwnCore::among(prefix.clone()))
+    }
+
+    fn core_of(thread: &OwnCore) -> Option<usize> {
+        thread.claim.as_ref().map(|claim| claim.core)
+    }
+
+    #[test]
+    fn threads_that_wait_take_a_core_each_while_there_are_any_and_stay_unpinned() {
+        let allowed = sched_getaffinity(None).unwrap();
+        let mut few = CpuSet::new();
+        (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(3).for_each(|core| few.set(core));
+        sched_setaffinity(None, &few).unwrap();
+        let mut threads = threads::<4>();
+        threads.iter_mut().for_each(|thread| thread.keep(Instant(0), true));
+        let mut cores = Vec::from_iter(threads.iter().filter_map(core_of));
+        cores.sort();
+        assert_eq!(cores, Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| few.is_set(core))));
+        assert_eq!(sched_getaffinity(None).unwrap(), few);
+
+        let freed = core_of(&threads[0]);
+        threads[0].give_up();
+        threads[3].keep(Instant(0), true);
+        assert_eq!(core_of(&threads[3]), None, "it rests after a search");
+        threads[3].keep(Instant(0) + Duration::from_secs(1), true);
+        assert_eq!(core_of(&threads[3]), freed);
+    }
+}

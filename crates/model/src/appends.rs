@@ -1,4 +1,4 @@
-//! An owner sends several batches at once to the two copies of a run, and an heir settles it (S30, C6 to C9).
+//! An owner sends several batches at once to the two copies of a run, and an heir settles it (S30, S231, C6 to C9).
 //!
 //! Each copy applies the batches in order, if it has the one before and has not been re-stamped. The owner hears the
 //! answers in order, and may give up on one at any time. The root is one register here: [`crate::seats`] covers that.
@@ -10,6 +10,8 @@ pub const LEFT_OUT: &str = "an heir keeps no batch that was said not to be appli
 pub const COPIED: &str = "what an heir takes to be on both copies is on both";
 
 const BATCHES: usize = 5;
+/// The batch after this many crosses into the next segment, and so comes in two pieces.
+const BEFORE_CROSSING: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Flaw {
@@ -19,6 +21,8 @@ pub enum Flaw {
     DoubtlessFollowers,
     /// A follower's answers are believed after a root has ended the run.
     BelievedAfterCut,
+    /// A crossing batch's link is sent before its part in the new segment.
+    LinkFirst,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +37,7 @@ struct LogCopy {
     seen: usize,
     holds: usize,
     is_restamped: bool,
+    has_first_piece: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -62,6 +67,8 @@ pub struct State {
 pub enum Action {
     Send,
     Arrive(usize),
+    /// Of the batch that crosses.
+    FirstPiece(usize),
     /// The answers to the oldest batch in flight.
     Hear,
     /// The owner stops waiting for those.
@@ -93,7 +100,8 @@ impl Model for Appends {
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend([Send, Hear, Cut, Depose, SettleByBoth]);
-        actions.extend((0..2).flat_map(|copy| [Arrive(copy), Restamp(copy), SettleBy(copy)]));
+        actions
+            .extend((0..2).flat_map(|copy| [Arrive(copy), FirstPiece(copy), Restamp(copy), SettleBy(copy)]));
     }
 
     fn next_state(&self, last: &State, action: Action) -> Option<State> {
@@ -108,6 +116,11 @@ impl Model for Appends {
                 let copy = &mut state.copies[copy];
                 copy.holds += usize::from(copy.holds == copy.seen && !copy.is_restamped);
                 copy.seen += 1;
+            }
+            Action::FirstPiece(copy)
+                if last.copies[copy].seen == BEFORE_CROSSING && sent > BEFORE_CROSSING =>
+            {
+                state.copies[copy].has_first_piece |= !last.copies[copy].is_restamped;
             }
             Action::Hear if !last.has_stopped && last.copies.iter().all(|copy| copy.seen > oldest) => {
                 match last.copies.iter().filter(|copy| copy.holds > oldest).count() {
@@ -133,8 +146,11 @@ impl Model for Appends {
                 state.settlement = Some(Settlement { on_both: shorter, kept: shorter });
             }
             Action::SettleBy(copy) if may_settle(copy) => {
-                let kept = last.copies[copy].holds;
-                let unsaved = last.markers[..kept].last().unwrap_or(&0);
+                let LogCopy { holds: kept, has_first_piece, .. } = last.copies[copy];
+                // Nobody finds a piece in a segment that has no link.
+                let ends_in_claim =
+                    self.flaw == Some(Flaw::LinkFirst) && has_first_piece && kept == BEFORE_CROSSING;
+                let unsaved = last.markers[..kept].last().filter(|_| !ends_in_claim).unwrap_or(&0);
                 state.settlement = Some(Settlement { on_both: kept - unsaved, kept });
             }
             _ => return None,

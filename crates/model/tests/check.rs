@@ -168,6 +168,7 @@ fn overlapping_appends_are_safe_and_need_each_rule() {
     assert_breaks(model(Some(appends::Flaw::UncountedFollowers)), appends::COPIED);
     assert_breaks(model(Some(appends::Flaw::DoubtlessFollowers)), appends::LEFT_OUT);
     assert_breaks(model(Some(appends::Flaw::BelievedAfterCut)), appends::KEPT);
+    assert_breaks(model(Some(appends::Flaw::LinkFirst)), appends::COPIED);
 }
 
 #[test]

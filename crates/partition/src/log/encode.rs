@@ -93,10 +93,11 @@ impl Partition {
         for step in steps {
             if step.opens_segment {
                 let (next, offset) = (fresh.next().expect("room was made"), at.offset + bytes.len());
+                let in_flight = if hooks::sabotaged("S231") { &[] } else { listed[1] };
                 let footer = Footer {
                     next: next.segment,
                     earliest_deadline_ms: earlier_review_ms.min(review_at_ms),
-                    listings: &[listed[0], listed[1], &listings[..]].concat(),
+                    listings: &[listed[0], in_flight, &listings[..]].concat(),
                 };
                 footer.encode(Place::new(self.id, at.segment, offset), offset, segment_bytes, bytes);
                 pieces.push(Piece { at, bytes: bytes.split().freeze() });

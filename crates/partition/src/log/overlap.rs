@@ -140,8 +140,7 @@ impl Partition {
             && self.authority.may_send()
             && !self.is_unfit(open)
             && (!has_puts || has_room_for_puts());
-        let is_reversed = !hooks::sabotaged("S231");
-        let first = next.filter(|_| is_reversed).unwrap_or(end);
+        let first = next.unwrap_or(end);
         let Some(links) = may_go.then(|| segments.live_links(first, Lane::Request)).flatten() else {
             return false;
         };
@@ -158,16 +157,9 @@ impl Partition {
         let bytes = &mut *self.site.scratch.borrow_mut();
         bytes.reserve(records_length(&steps) + MARKER_BYTES);
         let mut encoded = self.encode(&steps, writes, None, next.into_iter(), bytes);
-        let mut pieces = SmallVec::<[Piece; 2]>::from_iter(
-            encoded
-                .pieces
-                .iter_mut()
-                .map(|piece| Piece { at: piece.at, bytes: std::mem::take(&mut piece.bytes) }),
-        );
-        if is_reversed {
-            pieces.reverse();
-        }
-        let writing = self.send(&pieces, &links);
+        let take = |piece: &mut Piece| Piece { at: piece.at, bytes: std::mem::take(&mut piece.bytes) };
+        let link_last = SmallVec::<[Piece; 2]>::from_iter(encoded.pieces.iter_mut().rev().map(take));
+        let writing = self.send(&link_last, &links);
         let overlap = &mut self.log.borrow_mut().overlap;
         overlap.add(&encoded);
         overlap.sent.push_back(Sent { encoded, writing, writes: writes.clone(), linked });
