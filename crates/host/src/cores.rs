@@ -96,7 +96,14 @@ fn move_to(core: usize, allowed: &CpuSet) -> io::Result<()> {
     let mut only = CpuSet::new();
     only.set(core);
     sched_setaffinity(None, &only)?;
-    Ok(sched_setaffinity(None, allowed)?)
+    // The kernel remembers the set. So unless it was narrowed on purpose, it must let a container's share of cores grow.
+    let mut all = CpuSet::new();
+    (0..CpuSet::MAX_CPU).for_each(|core| all.set(core));
+    sched_setaffinity(None, &all)?;
+    if sched_getaffinity(None)? != *allowed {
+        sched_setaffinity(None, allowed)?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]
