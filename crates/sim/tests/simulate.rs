@@ -143,6 +143,7 @@ const SABOTAGES: &[&str] = &[
     "H13",
     "H2",
     "H2.stay",
+    "H21",
     "H3",
     "H3.bound",
     "H3.hold",

@@ -292,7 +292,7 @@ impl Partition {
             }
             if !bridged.is_empty() {
                 hooks::probe("settle: an heir appended what was bridged");
-                writes = lay_over(&writes, bridged);
+                writes = lay_over(&self.segments().geometry, &writes, bridged);
             }
             // An earlier heir's parting may be among those, and it stands.
             for parting in partings {

@@ -341,7 +341,9 @@ impl Recipe {
             "S21" | "S21.refused" => Recipe::Drill(Drill::LostAnswers),
             _ if rule.starts_with("S19") => Recipe::Drill(Drill::Pages),
             "S40.gap" | "S40.heir" => Recipe::Drill(Drill::Feed),
-            "H1" | "H1.whole" | "H2" | "H2.stay" | "H5" | "H12" | "H13" => Recipe::Drill(Drill::History),
+            "H1" | "H1.whole" | "H2" | "H2.stay" | "H5" | "H12" | "H13" | "H21" => {
+                Recipe::Drill(Drill::History)
+            }
             "H1.again" => Recipe::Drill(Drill::RepeatingHeir),
             "H3" | "H3.hold" | "H3.bound" => Recipe::Drill(Drill::LateReader),
             "T10" => Recipe::Drill(Drill::ScatteredShrinking),

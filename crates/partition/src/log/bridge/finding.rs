@@ -11,8 +11,7 @@ use crate::format::place::{Place, Segment, SegmentCopy};
 use crate::format::root::Root;
 use crate::format::side_log::{self, Entries};
 use crate::geometry::Geometry;
-use crate::log::history::is_stamp;
-use crate::log::newest_of_each_key;
+use crate::log::history::{is_stamp, merge};
 use crate::segments::Segments;
 use crate::{Error, Write};
 
@@ -61,8 +60,8 @@ pub(crate) async fn bridged_writes(
 }
 
 /// One batch with the outcome of an heir's `lone` batches, and then of what was `bridged`.
-pub(crate) fn lay_over(lone: &[Write], bridged: &[Write]) -> Vec<Write> {
-    let mut writes = Vec::from_iter(newest_of_each_key(lone.iter().chain(bridged)).into_iter().cloned());
+pub(crate) fn lay_over(geometry: &Geometry, lone: &[Write], bridged: &[Write]) -> Vec<Write> {
+    let mut writes = merge(geometry, lone.iter().chain(bridged));
     // H2: lone batches may have been answered before the second of a stamp that they lack. So that tells no time.
     if let Some(stamp) = writes.iter_mut().find(|write| is_stamp(write))
         && !lone.is_empty()

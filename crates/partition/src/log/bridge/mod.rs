@@ -27,7 +27,7 @@ use tenure_pool::{MemberId, Members};
 pub(crate) use self::finding::{bridged_writes, entries_in, lay_over};
 use self::side_log::SideLog;
 use super::append::{PATIENCE, Saved, purpose_of};
-use super::history::is_stamp;
+use super::history::{is_stamp, merge};
 use super::{Write, newest_of_each_key};
 use crate::format::side_log::{OVERHEAD_BYTES, record_length};
 use crate::space::{Claimed, Purpose};
@@ -264,6 +264,7 @@ impl Partition {
         let may_post = bytes <= MOST_SEGMENTS * segment_bytes
             && self.authority.may_bridge()
             && (fits(bytes) || fits(newest_of_each_key(all()).into_iter().map(record_length).sum()))
+            && self.may_merge(all())
             && self.has_index_room(posted.iter().chain(&batches).map(|batch| batch.len()).sum())
             && !self.tail_is_at_limit()
             && !self.site.is_full()
@@ -316,8 +317,10 @@ impl Partition {
         let posted = self.bridge.posted.borrow();
         let unsaved = &posted[self.bridge.saved.get()..self.bridge.shown.get()];
         let (count, batch) = if self.log.borrow().overlap.sent.is_empty() {
-            let writes = newest_of_each_key(unsaved.iter().flat_map(|batch| &batch[..]));
-            (unsaved.len(), writes.into_iter().cloned().collect())
+            (
+                unsaved.len(),
+                merge(&self.segments().geometry, unsaved.iter().flat_map(|batch| &batch[..])).into(),
+            )
         } else {
             (1, unsaved[0].clone())
         };

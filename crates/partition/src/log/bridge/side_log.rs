@@ -20,7 +20,7 @@ use crate::format::place::Place;
 use crate::format::record::Marker;
 use crate::format::root::SeatName;
 use crate::format::side_log::{self, Label};
-use crate::log::newest_of_each_key;
+use crate::log::history::merge;
 use crate::segments::Cursor;
 use crate::space::Claimed;
 
@@ -205,9 +205,10 @@ impl Partition {
     fn entry(&self, at: Cursor, from: usize) -> Option<Entry> {
         let posted = self.bridge.posted.borrow();
         let label = Label { bridge: self.authority.root().bridge, batches: posted.len() as u32 };
-        let writes = newest_of_each_key(posted[from..].iter().flat_map(|batch| &batch[..]));
-        let mut bytes =
-            side_log::encode(label, writes, |distance| Place::new(self.id, at.segment, at.offset + distance));
+        let writes = merge(&self.segments().geometry, posted[from..].iter().flat_map(|batch| &batch[..]));
+        let mut bytes = side_log::encode(label, &writes, |distance| {
+            Place::new(self.id, at.segment, at.offset + distance)
+        });
         let end = at.advance(self.id, Marker::fresh(self.epoch(), 0), &mut bytes);
         (at.offset + bytes.len() <= self.segments().geometry.segment_bytes).then(|| Entry {
             label,

@@ -4,9 +4,11 @@
 //! - [`trail`] remembers the segments that readers have yet to pass, and [`holds`] keeps those from being freed (H3).
 //! - [`trace`] finds the way from a cursor that lies before the trail, as it does for a new owner.
 //! - [`read`] hands out the batches (H1).
+//! - [`merging`] keeps a bridge from hiding a state (H21).
 
 mod cursor;
 mod holds;
+mod merging;
 mod read;
 mod stamps;
 mod trace;
@@ -20,6 +22,7 @@ use tenure_host::{Instant, now};
 
 pub use self::cursor::BadCursor;
 pub(crate) use self::cursor::LogCursor;
+pub(super) use self::merging::merge;
 pub use self::read::{Change, Changed, Changes, ChangesPage, Reading, SavedBatch};
 use self::stamps::Stamps;
 pub(super) use self::stamps::is_stamp;

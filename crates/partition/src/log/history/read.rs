@@ -5,6 +5,7 @@ use tenure_collections::PageId;
 use tenure_host::{hooks, now};
 
 use super::cursor::{BadCursor, LogCursor};
+use super::merging::OMISSION;
 use super::stamps::{self, Stamp};
 use super::trace::Start;
 use crate::copies::is_parting;
@@ -90,6 +91,7 @@ struct Unfinished {
     stamp: Option<Option<Stamp>>,
     is_unbroken: bool,
     has_parting: bool,
+    has_omission: bool,
 }
 
 impl Unfinished {
@@ -115,6 +117,7 @@ impl Unfinished {
             self.is_unbroken = Stamp::is_unbroken(value.as_ref()) && !hooks::sabotaged("H13");
         } else {
             self.has_parting |= is_parting(&key);
+            self.has_omission |= key == OMISSION;
         }
     }
 }
@@ -217,6 +220,8 @@ impl Partition {
                 batch.add(record);
                 if !ends_batch {
                     continue;
+                } else if batch.has_omission {
+                    break 'reading Ok(Changes::Gap);
                 } else if std::mem::take(&mut repeats) {
                     // C28: that heir went by a disk which may lack some of what the reader has.
                     if batch.has_parting {

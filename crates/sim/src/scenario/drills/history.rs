@@ -275,6 +275,18 @@ impl<'a> Script<'a> {
             if Some(number) < had {
                 return Err(format!("write {number} came after write {had:?} of its key"));
             }
+            // H21. The second key of a pair is absent at times, so only the first shows what the reader had.
+            let writes = self.writes.borrow();
+            let Sent { pair, sent_ms, .. } = *writes[number];
+            let is_skipped =
+                |&it: &usize| writes[it].pair == pair && writes[it].saved_ms().is_some_and(|ms| ms < sent_ms);
+            if let Some(skipped) =
+                (had.map_or(0, |had| had + 1)..number).find(is_skipped).filter(|_| key[1] == 0)
+            {
+                return Err(format!(
+                    "the reader silently lacks write {skipped}, which was answered before {number} was sent"
+                ));
+            }
             self.heard.borrow_mut().push((number, unix_second));
             replica.values.insert(key, value.bytes);
         }
