@@ -151,13 +151,6 @@ def apply(values, line):
     values[name] = value, total + (line["deadline_ms"] or 0) // 1000
 
 
-def gaps_first(path):
-    """A gap may be told only just before the next cursor."""
-    lines = map(json.loads, path.open())
-    for _, section in itertools.groupby(lines, lambda line: line["op"] == "cursor"):
-        yield from sorted(section, key=lambda line: line["op"] != "gap")
-
-
 def check_feed(path, groups, truth, last):
     """A run that is killed repeats the lines after its last cursor, so each key skips the batches that it has had."""
     values, applied, steps = {}, defaultdict(str), Counter()
@@ -175,7 +168,7 @@ def check_feed(path, groups, truth, last):
             seen["steps left out (B691)"] += n - steps[group] - 1
         steps[group] = n
 
-    for line in gaps_first(path):
+    for line in map(json.loads, path.open()):
         seen[f"{line['op']} lines"] += 1
         if line["op"] in ("gap", "copy"):
             named = {group for group in groups if line["slots"][0] <= slot_of(group) <= line["slots"][1]}
