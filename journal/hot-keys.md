@@ -159,3 +159,46 @@ The same rates with no kill, one run each on one quiet host. Each second's `GET`
 | Pooled, 1,344 connections, at 240,000 in all | | 86, 119, 238, 209 | |
 
 Pooled clients now keep up at the full rate. The host, the build and the cores all differ from the run in which they did not, so we cannot say which did it.
+
+## Relays on slow machines
+
+At full size [the relays were the whole tail](bugs/B630-relays-fall-behind.md). That run's logs and counters showed five causes.
+
+| Cause | What showed it |
+|---|---|
+| Relays followed single samples of 100 ms | A slot with a true 40,000 a second was logged at 2,000 to 144,000. It gained and lost its relays twelve times in 64 s. The run had 11 million redirects. |
+| Halving needed only *some* relay to be crowded at each look | Soon every relay had been halved. Each halving moved clients, some to a node that had redirected them, which must then close the connection. One relay took 48 new connections a second. |
+| The nodes with the fewest requests were chosen | Those were the starved ones, which had been relieved, and the other hot slot's owner. |
+| Most relayed writes were doubted (S22) | 628 of about 730 a second on one relay. A busy connection's pipeline is always old, and a hot key has always just been written. Every later write waits for the slowest relay's word, and every read for its connection's write. |
+| A connection has 192 reads in progress | A client sent 750 hot reads a second, so it fell behind for good once they took 256 ms. We estimate 300 ms from one relay's mean. Most relays had time to spare. |
+
+We had guessed the third, and that the two extra hops filled the client's 512 places. We had not thought of the first, the second or the fourth.
+
+`tenure-sim evening --weight 10 --load 10 --hot-rate 48000 --patience-ms 2000 --peak-seconds 6 --count 4` has 16 nodes, 60 clients, round trips of 16 ms on average, stalls of 100 ms, and two machines that are four times as slow.
+It reproduces the failures. The figures are of the 6 s that begin 4 s after the key turns hot, for four seeds, in order of size. The hot key's own answers are not checked there.
+
+| | p99, s | Longest, s | Failed, with the onset |
+|---|---|---|---|
+| Before | 2.1, 3.1, 3.3, 4.7 | 4.3 to 6.0 | 0, 0, 576, 4,354 |
+| All four changes | 0.53, 0.54, 0.55, 0.57 | 1.1 to 2.7 | 0 |
+| Without the demand's mean (M40) | 0.37, 0.56, 1.2, 1.4 | 0.6 to 3.1 | 0 |
+| Slow relays are kept (M41) | 0.47, 0.54, 0.56, 2.1 | 0.7 to 3.1 | 0 |
+| Shared reads count in the window (S270) | 0.83, 0.91, 1.2, 1.2 | 1.4 to 4.2 | 0 |
+| One word's check of the clock at a time | 0.45, 1.2, 1.6, 3.0 | 1.1 to 4.2 | 0 |
+| As landed: an earlier onset, and S280's word with no such check | 0.45, 0.48, 0.51, 1.5 | 1.1 to 2.5 | 0 |
+
+Every row but the first also has as many relays as it can, and the new test for crowding, which were not tried alone. Only the window's gain shows in every seed: four seeds cannot rank the others.
+The seeds that were traced or slow also moved many partitions "for want of capacity" on nodes that were 20% busy. A partition that comes back closes connections, and we think that the longest waits are those.
+
+**The mean made the onset late,** with a p99 of 0.7 to 1.8 s in the first 4 s, against 0.5 to 0.8. A flare's first sample holds only part of it, and the next was then too few times the mean. Now both are set against the mean from before: 0.4 to 1.2 s.
+
+**Doubts are what is left.** With S22 switched off, an earlier build's p99 was 0.35 and 0.39 s against 0.45 and 1.2, and under half as many requests took over 100 ms.
+
+| Not built | Why |
+|---|---|
+| Let later writes pass a doubted one | Each would need another word, so on a hot key it would never run. |
+| Drop a doubted `SET` that a later one overwrites | It needs no word. But it would leave no receipt, event or history, and helps no other command. |
+| Fewer relays for a slot that needs fewer | That was the old rule. Each noisy sample added one, and each addition moved clients. |
+| Move the hot partition to a prompt machine | It is the balancer's choice. At full size the two hottest were on two of the four most starved machines, probably because those were emptiest. |
+
+In a fleet of twelve, the first of 2 million keys at Zipf 0.99 has 6.2% of requests, or 0.74 of a node's share, so it gets no relays. In one run at 100,000 a second with a drifting hot set, the busiest node had 1.18 times the mean, and 1.36 at worst.
