@@ -247,5 +247,5 @@ The same model read these as they came.
 | The planner's two tests of its pace | Replaced with the budget of bytes. Two evenings now bound the time that moves take. |
 | `slow_takeovers_from_a_lost_zone…`, the drills of bridges and seats | As strict. A quarter of the drills' handovers still go through the pool. |
 | `ticks.rs`, now `lone_store/frames.rs` | Replaced with held frames, as are the trials' five unit tests. Stricter on slow networks, and **looser** on quick ones. Eight clients that await replies may wait up to twice as long as a lone one, where under 1% of their frames could be held. Nothing bounds the frames of an open load on a near pool, and 3 members at 1 ms may have 0.25 a request at 20,000 a second, not 0.2 at 35,000. [The journal](rounds.md) has both designs' counts. No fault test. |
-| C67's test, now in `lone_store/floods.rs` | Stricter: it was ignored. It allows 2% more bytes, and has a member that stands still. |
+| C67's test | Still ignored. Two in simulated time replaced it, found [B660](bugs/B660-queued-member-lags.md), and were taken back until that is fixed. |
 | The simulator's trap for a wipe | The old form was wrong. It took the rest of a partly sent page for one, and so cut a cycle's connection in 5 seeds of 200 of `cut-frees`. It now also needs a segment's address and length. |

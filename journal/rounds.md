@@ -81,7 +81,7 @@ A window allows 50 ms of such waits. Replies are in order, and a refusal would b
 - One link held most of the queue, so 5 to 20% of requests outlasted five spans. The door took that for a stall, and rested for seconds. Meanwhile three answers in four were wasted, against one in ten while it was narrow.
 - With a tenth wasted, the span went on widening to over 50 ms.
 
-The earlier guess was that reads were sent twice. In the door's own model, a slow seventh left 12% of the capacity served in time, and now leaves over 85%.
+The earlier guess was that reads were sent twice, and [B660](bugs/B660-queued-member-lags.md) may indeed add to it. In the door's own model, a slow seventh left 12% of the capacity served in time, and now leaves over 85%.
 
 Real processes on four busy cores: three compute nodes, three memory nodes with links of 60 Mbit/s, and clients that time out after 250 ms. The load was 60% of capacity, then 150% for 3 s. The two changes were timed only together.
 
