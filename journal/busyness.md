@@ -84,3 +84,26 @@ So for multiplexed clients 55% means a quarter of capacity, and not the 70% abov
 It needs no constant for the machine. It was the best of five sets of weights and three powers on these same traces, and still errs by 32 points in one row, and reads a saturated worker low in another. Scripts and long values were not tried. So it was not built.
 
 Neither measure rises past saturation. That needs the length of the queue, which is in the sockets and the front's buffers.
+
+## A second try, with a line through the turns
+
+The signal is still unchanged. One worker with 64 partitions had a core of its own, at a draft of b228c7e4 with the same patch, while compilers kept the rest of the machine busy. Each step lasted 2.5 s, and the mean of a closed loop before and after is the capacity. One run of each.
+
+*Slope* fits each turn's length as a + b·w, for the work `w` above, and counts only b·w. That leaves out a turn's fixed cost, whatever the machine.
+
+| Percent of capacity in use | | | | | | | Saturated |
+|---|---|---|---|---|---|---|---|
+| **Pooled** | **5** | **21** | **37** | **53** | **69** | **85** | |
+| The signal | 17 | 31 | 35 | 51 | 54 | 63 | 95 |
+| Fullest turns | 6 | 30 | 35 | 55 | 60 | 83 | 97 |
+| Slope | 7 | 29 | 35 | 62 | 68 | 84 | 66 to 71 |
+| **Multiplexed** | **6** | **22** | **37** | **53** | **69** | **82** | |
+| The signal | 34 | 44 | 70 | 85 | 76 | 87 | 95 |
+| Fullest turns | 11 | 32 | 80 | 92 | 86 | 92 | 93 to 95 |
+| Slope | 16 | 38 | 82 | 91 | 74 | 85 | 84 to 85 |
+
+For pooled clients, fullest turns was within ten points at every step. For multiplexed ones nothing was, nor with small values or half writes.
+But that may be the measurement's fault. At 53% a request cost twice what it did when saturated, in turns that were nearly as long, so the core was probably slower just then. Repeat it on a machine with no other work before rejecting either measure.
+
+**A worker cannot see how far it is overloaded** if clients limit their requests in flight. At 101% and at 500% of capacity every window is full, and the rest of the queue is in the client. Only the length of the spell differs.
+A signal that rose with that length was not built: busyness was up to 93% below capacity and as little as 88% when saturated, so it would often have asked for nodes that were not needed.

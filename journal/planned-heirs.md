@@ -87,6 +87,8 @@ Six nodes were also rolled from 513b6629 under load, with four kills and one ste
 
 ## Open
 
+[Later work](pace-of-moves.md) mended the shrink and the thaw, and added the sabotages.
+
 - **The shrink may be worse.** Its late requests range from none to a quarter between seeds, and sets of eight gave 1.6% to 11%. At this weight four survivors are saturated by their cold caches, and are levelled by the loads of that moment.
   [`levelling-beyond-the-noise.patch`](../experiments/levelling-beyond-the-noise.patch) gives levellings a margin for noise. It has not been run.
 - A joiner in another zone than the lost worker's still levels the fleet.
