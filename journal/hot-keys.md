@@ -188,7 +188,7 @@ It reproduces the failures. The figures are of the 6 s that begin 4 s after the 
 | As landed: an earlier onset, and S280's word with no such check | 0.45, 0.48, 0.51, 1.5 | 1.1 to 2.5 | 0 |
 
 Every row but the first also has as many relays as it can, and the new test for crowding, which were not tried alone. Only the window's gain shows in every seed: four seeds cannot rank the others.
-The seeds that were traced or slow also moved many partitions "for want of capacity" on nodes that were 20% busy. A partition that comes back closes connections, and we think that the longest waits are those.
+Most seeds also moved many partitions, and in the one that we traced that was for want of capacity, on nodes that were 20% busy. A partition that comes back closes connections, and we think that the longest waits are those.
 
 **The mean made the onset late,** with a p99 of 0.7 to 1.8 s in the first 4 s, against 0.5 to 0.8. A flare's first sample holds only part of it, and the next was then too few times the mean. Now both are set against the mean from before: 0.4 to 1.2 s.
 

@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+This is the first run. [A later rehearsal](rehearsal.md) has the table after the fixes that it led to.
+
 ## The question
 
 With 400 million keys of 1 KB on two copies, at 2 million requests a second, from 24 nodes to 96 and back, and with a kill, a freeze and a lost zone at the peak:
