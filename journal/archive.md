@@ -90,7 +90,10 @@ The first was before holds were narrowed.
 With 16,384 partitions on only two nodes, and no writes, the archiver took a third of a core and 41 MiB, and a node 0.7 of a core in all. That bounds a request at about 85 µs. The archive grew by 70 bytes a second.
 A rewind of 50,000 keys there, three to a partition and through a gateway, took 29 s.
 
-**Not measured:** what the archiver costs an evening at its peak rate, 200,000 writes a second, and a distant object store.
+One whole evening on 16 cores, peaking at a million requests a second, after a flood of 350,000 writes a second, had 21 gaps ([B680](bugs/B680-gaps-at-full-rate.md)). It served 44,600 requests for each second of the servers' CPU, and about 43,900 in two runs without the archiver.
+The archiver took 37 s of CPU for 6.5 GB. The host withheld 30 s of CPU in that run and about 3 s in the others, so its latency says nothing.
+
+**Not measured:** what the archiver costs the rate that an evening holds, and a distant object store.
 
 ## Two quick moves
 

@@ -44,6 +44,35 @@ That took one new command in two forms. `TENURE.APPLY` reads nothing, as a `SET`
 | Read from the pipe | The reader's buffer |
 | Read, and a later line has been read too (H17) | **Chosen.** Nothing, if it finishes each line before it reads on. Others keep the cursor themselves. |
 
+## Bridges
+
+A check by a model that wrote none of this found that the feed skipped states which had been acknowledged from a bridge ([B691](bugs/B691-feed-skips-bridged-states.md)). Batches are merged in three places: as the log catches up, in a side log's entry, and by an heir.
+
+| Option | Why not, or why |
+|---|---|
+| Catch up in runs in which no key repeats | It mends only the first place. Under a hot key the log would take one batch for each that was bridged, and the next write would wait about as long for that. Not built. |
+| Keep every state in the side logs too | An heir would have to append several batches under its first root. Not built. |
+| While there are readers, a key's second state joins no bridge (H21) | **Chosen.** It covers all three. A partition with a hot key then gains little from bridges while an archiver runs. What that costs an evening was not measured. |
+
+What is still merged is marked, and told as a gap. The simulator's drill `history` now asks for every write that was answered before its key's next was sent. With the rule broken it noticed at its seventh seed, and with it 300 seeds passed, 4 of them with a gap.
+
+## Measured
+
+`scripts/measure-history.py`, at 100,000 writes of 100 bytes a second to 400,000 keys, before H21. Both clusters, the load and the tools shared four cores of a busy machine, with the dev profile and all data in RAM. Times are hints.
+Each run has joins and a kill in both clusters, and kills the archiver and both followers.
+
+| Break | Caught up in | Then behind by | Missed, out of order, or different on the standby |
+|---|---|---|---|
+| 15 s | Not in the 30 s allowed, beside a compiler | | Not reached |
+| 10 s | About 20 s | 2.3 to 4.2 s | None of 10 million writes |
+| 60 s | 104 s | 1.5 to 3.6 s | None of 31 million |
+| 300 s | Not in the 480 s allowed: 33 s behind after 470 s | | Not reached |
+
+The cores were full. While both followers caught up, the first cluster and its gateway took 2.0 of them, the load and the consumer 0.5, the feed 0.4, the standby's cluster 0.7, and its writer 0.24. The standby then gained only 0.2 s in a second, and about 0.9 s once the feed was level.
+**So a break of five minutes at this rate has not been checked to its end.** It needs more cores.
+
+The six tests of real processes ran 20 times, 24 at once on four cores, and the archive's seven likewise. One run of each failed: the node that served the test's own client was taken for silent and replaced, which closed that connection.
+
 ## Not done: one mechanism
 
 `export --follow` still reads the stored feed (S40). That feed survives any move, while the log can have a gap. After one, an export would have to find the keys that were deleted meanwhile, and Valkey without a cluster cannot list one partition's.

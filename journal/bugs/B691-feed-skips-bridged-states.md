@@ -5,4 +5,6 @@
   A key that is set and then deleted within one stall can be missed altogether. Every state that is printed is whole and in order, and the last is never missing.
 - **Cause.** When a log catches up with a [bridge](../stalled-members.md), it may take all that bridge's batches as one, with only the newest write of each key. The archive reads only the log.
   Writes that share a batch were always merged, but their clients had not yet been answered, and nobody could have read the earlier one.
-- **Script.** `feed_skips_bridged_states`. Not fixed.
+- **Script.** `feed_skips_bridged_states`.
+- **Fix.** H21: while there are readers, a key's second state joins no bridge, and any other merge that drops a state is a gap. The script then missed 0 of 612 values, against 56 of 887 just before. Fewer were written, since that key now waits out each stall.
+  [The journal](../changes-and-standby.md#bridges) has the other options.
