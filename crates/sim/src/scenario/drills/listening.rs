@@ -352,18 +352,22 @@ pub async fn listen_for_new_events(cluster: &Rc<Cluster>) -> Result<(), String> 
 /// S89 and S90: one key is written while its deadline passes. Then one that nobody reads expires between two others.
 pub async fn listen_for_expiries(cluster: &Rc<Cluster>) -> Result<(), String> {
     let stage = &Stage::start(cluster).await;
-    let (mut subscriber, mut writer) = (stage.client(), stage.client());
+    let mut writer = stage.client();
     stage.say(&mut writer, "CONFIG SET notify-keyspace-events K$x").await;
-    stage.say(&mut subscriber, "SUBSCRIBE __keyspace@0__:key").await;
-    stage.say(&mut writer, "SET key 0 PX 300").await;
     let write_until_gone = async |_| {
         let mut writer = stage.client();
         while stage.say(&mut writer, "SET key 1 XX KEEPTTL").await != Some(Value::Null) {
             sleep(cluster.world.dice.millis(0..=1)).await;
         }
     };
-    join_all((0..16).map(write_until_gone)).await;
-    expect_expired_last(stage, subscriber).await?;
+    // A batch spans the deadline only if it waits to leave, as it does behind many others.
+    for (writers, life_ms) in [(16, 300), (128, 60), (128, 60)] {
+        let mut subscriber = stage.client();
+        stage.say(&mut subscriber, "SUBSCRIBE __keyspace@0__:key").await;
+        stage.say(&mut writer, &format!("SET key 0 PX {life_ms}")).await;
+        join_all((0..writers).map(write_until_gone)).await;
+        expect_expired_last(stage, subscriber).await?;
+    }
 
     let mut subscriber = stage.client();
     stage.say(&mut subscriber, "SUBSCRIBE __keyspace@0__:key").await;
