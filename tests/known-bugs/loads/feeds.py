@@ -1,7 +1,7 @@
 """Follows an archive with `tenure changes` and `tenure standby`, while all of them fail: BINARY [SEED] [SECONDS] [changes|standby].
 
 Each group of keys takes the same transactions, on small and large collections, and a Valkey says what each step must leave.
-The feed must show every step that was answered, whole and in order, but for those in a gap that it reports, and B691's.
+The feed must show every step that was answered, whole and in order, but for those in a gap that it reports.
 A reader of the standby must never see part of a step, or an earlier one. Once promoted, the standby must have the last.
 """
 
@@ -23,8 +23,6 @@ from harness.valkey import start_valkey
 
 NAMES = ("count", "hash", "list", "set", "zset", "stream", "odd", "spare")
 PRIME, MOST, COPY = 1_000_003, 1200, "99999999"
-# B691: a bridge's steps become one. It holds half a segment at most.
-MOST_BRIDGED = 30
 DIGEST = f"""local sums = {{}}
 for k, key in ipairs(KEYS) do
   local kind, sum = redis.call('TYPE', key).ok, math.max(0, redis.call('EXPIRETIME', key))
@@ -119,6 +117,15 @@ def watch(gateway, groups, truth, stop, wrong):
                 seen["reads of the standby"] += 1
 
 
+def stutter(nodes, stop):
+    """So that writes are bridged, and owners fail with bridges open."""
+    while not stop.wait(random.uniform(0, 0.1)):
+        process = random.choice(nodes).process
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(random.uniform(0.005, 0.04))
+        process.send_signal(signal.SIGCONT)
+
+
 def pairs_of(kind, value):
     if kind == "stream":
         return {name: tuple(map(int, words)) for name, words in value["entries"]}
@@ -163,9 +170,8 @@ def check_feed(path, groups, truth, last):
         if unchecked.pop(group).endswith(COPY):
             judge(n >= steps[group], f"{group} was copied at {n}, after {steps[group]}")
         else:
-            judge(0 < n - steps[group] <= MOST_BRIDGED, f"the feed has {group} at {n}, after {steps[group]}")
+            judge(n == steps[group] + 1, f"the feed has {group} at {n}, after {steps[group]}")
             seen["steps in the feed"] += 1
-            seen["steps left out (B691)"] += n - steps[group] - 1
         steps[group] = n
 
     for line in map(json.loads, path.open()):
@@ -244,6 +250,7 @@ def case(lab, _):
     lab.cleanup.callback(stop.set)
     lab.cleanup.callback(promoted.set)
     writers = [threading.Thread(target=write, args=(entrance, group, stop)) for group in groups]
+    writers.append(threading.Thread(target=stutter, args=(source.memory, stop)))
     watcher = threading.Thread(target=watch, args=(standby_entrance, groups, truth, promoted, wrong))
     for thread in [*writers, watcher]:
         thread.start()
