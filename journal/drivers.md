@@ -88,3 +88,11 @@ So the limits hold on twelve nodes between events, and **not in an event's secon
 
 I also suspected the end of each log segment, where a batch overlaps with no other and may wait for a claim. Segments of 1 MiB have an eighth as many ends, and gave 4.6, 5.0, 6.2 and 13 on another host: no clear gain.
 `experiments/overlap-across-segments.patch` is a draft of a cure, which sends the new segment before the footer. It was never compiled.
+
+## Through events, on f2ce0b6f
+
+One multiplexed run of a trial build, by `tenure bench drivers --compute 6 --memory-cores 4 --duration 16s`. Bold figures miss 5 ms.
+
+| Seconds | Six nodes | The doubling | A kill, and the next | A freeze | All others |
+|---|---|---|---|---|---|
+| Search p99, ms | **9.5 to 45** | **25** | **47, 21** | **253** | 3.1 to **5.4** |

@@ -202,3 +202,5 @@ Most seeds also moved many partitions, and in the one that we traced that was fo
 | Move the hot partition to a prompt machine | It is the balancer's choice. At full size the two hottest were on two of the four most starved machines, probably because those were emptiest. |
 
 In a fleet of twelve, the first of 2 million keys at Zipf 0.99 has 6.2% of requests, or 0.74 of a node's share, so it gets no relays. In one run at 100,000 a second with a drifting hot set, the busiest node had 1.18 times the mean, and 1.36 at worst.
+
+On a commit before f2ce0b6f, the second in which a hot key's owner was killed had a p99 of about 100 ms with multiplexed clients.

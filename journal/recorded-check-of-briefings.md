@@ -8,7 +8,7 @@ It aimed at briefings and the pace of moves, relays, the memory node's new write
 
 | Bug | What | Since |
 |---|---|---|
-| [B691](bugs/B691-feed-skips-bridged-states.md) | `tenure changes` skips acknowledged states that were bridged | The feed |
+| [B691](bugs/B691-feed-skips-bridged-states.md) | `tenure changes` skips acknowledged states that were bridged | The feed. Now fixed. |
 | [B690](bugs/B690-full-pool-stops-taking-expire.md) | A full pool can stop taking `EXPIRE` for good | B529's fix |
 
 Two smaller things in the feed were seen once. With `--resync`, the lines that follow a gap in one commit came before its `gap` line. And a copy after a gap had the time at which the gap began, 29 s before its contents. Both are fixed.
@@ -27,10 +27,15 @@ Two smaller things in the feed were seen once. With `--resync`, the lines that f
 | A fleet upgrades from 513b6629 and goes back, under load | `rolling`, and `handovers` with both releases | Held |
 | `DBSIZE` counts each partition at one instant | B641's script, `sweeps full=1` | Held |
 | Messages come once and in order; a rewind gives the chosen second | `messages`, `rewinds` | Held |
-| The feed has every saved state, whole and in order, and tells of gaps | `feeds` | **Not every state:** B691 |
+| The feed has every saved state, whole and in order, and tells of gaps | `feeds` | Held, once B691 was fixed |
 | A standby holds no part of a transaction, never goes back, and takes no late write once promoted | `feeds`, and five promotions beside a paused process | Held |
 
 A client's record cannot show that no value is copied, that other keys are unaffected, or that a client's memory is bounded. Wrong clocks, pools of one copy, full disks, zones, buckets and `--delay` were not exercised.
+
+## The manual
+
+Steps 2 to 5 of [the production guide](../docs/production.md) were followed on loopback, with TLS and without systemd, and then `costs`, `backup`, `check` and `migrate`. All worked as written.
+Every metric and field of `status` that the page on monitoring names exists. Four metrics had other names than it implied, and the advice for `OOM` relied on `EXPIRE`. Both are corrected.
 
 ## Records checked for linearizability
 
@@ -74,8 +79,21 @@ One more run, with 2,055 briefed handovers, has no verdict, because its folder w
 | `hot_reads`, `pipelines`, `slow_moves`, `order_chaos` | 833,172, 408,721, 78,314 and 52,141 answers |
 | `sweeps full=1`, `messages`, `rewinds` | 36,629 answers through 28 faults; 39,137 messages; 20 rewinds |
 | `sweeps`, `events`, `forwarding`, `wholeness` | 118,250 answers through 28 faults; 479,704 events heard; 43,910 reads; 283,200 requests and 6 repairs |
-| `gateways`, `strike`, `folds`, `few_hash_bits`, `damage_verbs` | Right, once each |
+| `gateways`, `strike`, `cuts`, `folds`, `few_hash_bits`, `damage_verbs` | Right, once each |
 | The outside scripts of B500 to B529 | 25 of 27 passed. B508 showed, and is open. B506 needs a build of 65813d0e, which was not at hand. |
 | Ten bad settings for `changes` and `standby` | Nine got clear errors. `--match '['` exits 0 and matches nothing. |
 
 With three gateways that increment one key, 35 to 64% of the writes are now doubted, where none was (S22). On this machine that was no slower.
+
+## On the frozen builds
+
+| Build | Load | Requests | Unknown | Events | Result |
+|---|---|---|---|---|---|
+| f344ca0e | `storm cross=1`, 150 s, seed 31 | 448,725 | 4,572 | 720 | Right, with 1,051 writes abandoned. The longest wait was 4.1 s. |
+| The same | `handovers`, 150 s, seed 32 | 397,983 | 753 | 410 | Right. 1,653 of 1,909 handovers read no index from the pool. |
+| The same | `feeds`, seed 5 | 10,160 steps | | 21 faults and a gap | Right, but for 5 steps left out (B691) |
+| 4084d175, CI's own build | `stutters`, 60 s, seed 33, segments of 8 KiB | 355,552 | 3,364 | 145 | Right, with 4,382 batches bridged. The longest wait was 2.6 s. |
+| The same | `storm cross=1`, 60 s, seed 34 | 164,975 | 1,766 | 286 | Right, with 549 abandoned. 2.7 s. |
+| The same | `torn_cluster` | 39,215 | | 121 cuts | Right, with 11 backups |
+| The same | `feeds`, seed 6, asking for every step | 8,250 steps | | 11 faults and a gap | Right |
+| The same | B691's script | 970 | | 15 | No value is missing |
