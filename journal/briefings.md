@@ -95,3 +95,9 @@ Those logs had no cuts, so **a takeover is hardly quicker**: the chain of footer
 - **That search found a cost that nobody had counted.** Each process read the whole directory, of 64 KiB, twice from each address in `--pool`. It now reads to eight vacant entries.
 - **Waiting 100 ms for a briefing was not harmless.** It delayed the moves from a node that nobody could reach, and a seed of `unreachable` missed its 5 s. Such a giver is no longer asked.
 - **Idle workers first waited 300 ms after a takeover to load pages.** A test of blind writes met a partly loaded index. Only requests and handovers now put that off.
+
+## On separate machines
+
+In [a rehearsal](rehearsal.md) at a quarter of the full size, with the planner's new pace too, a doubling took 4 s, and a receiver in the shrink made about 100 moves a second. At full size it had made 15.
+The median takeover after a kill took 0.42 s, against 0.73, and as long as before when a zone was lost. The machines, the fleet's size and other code differed, so none of that is this change's gain alone.
+[An independent check](recorded-check-of-briefings.md) of 4,857 handovers, with briefings and faults, found no wrong answer. The fleet of 96 on one machine was not run again.
