@@ -72,6 +72,10 @@ Read these first, in order.
 | [request-order](request-order.md) | Keeping a pipeline in order through moves and refusals, and a watch on its connection |
 | [refusals-are-final](refusals-are-final.md) | Order for any sender, with no guess about what it has seen |
 | [prompt-commits](prompt-commits.md) | Committing with no task for each batch, and what a request costs |
+| [rounds](rounds.md) | When frames leave, and what a pooled request costs |
+| [crossing-segments](crossing-segments.md) | A batch that fills its segment, and waits for no other |
+| [sharing-cores](sharing-cores.md) | Two polling threads on one core |
+| [callers-shares](callers-shares.md) | Each caller's share of an owner's replies |
 | [sharing-links](sharing-links.md) | One connection for all the members of a process |
 | [given-up-writes](given-up-writes.md) | Making sure that a forwarded write cannot land late |
 | [late-writes](late-writes.md) | Refusing a write whose client has given up on it |
@@ -120,6 +124,9 @@ Read these first, in order.
 | [receivers-set-the-pace](receivers-set-the-pace.md) | Who starts a move, and stopping for one commit |
 | [evening-events](evening-events.md) | What makes the evening late |
 | [stalled-members](stalled-members.md) | Acknowledging a late write from any two seats |
+| [rehearsal](rehearsal.md) | A run at a quarter of the size, and beside Valkey |
+| [briefings](briefings.md) | What a move and a takeover read |
+| [pace-of-moves](pace-of-moves.md) | How many partitions move at once, and levelling under overload |
 | [planned-heirs](planned-heirs.md) | Heirs that leave the fleet level after any loss |
 | [slow-nodes](slow-nodes.md) | Nodes that are slow but alive |
 
@@ -146,6 +153,7 @@ Read these first, in order.
 | [tls](tls.md) | Where TLS goes |
 | [transfer](transfer.md) | Backup, restore and import as ordinary clients; one instant for each slot; following a live source |
 | [history-cursor](history-cursor.md) | Reading the log as a history |
+| [changes-and-standby](changes-and-standby.md) | Following the archive |
 | [archive](archive.md) | The archive, and rewinding from it |
 | [who-costs-most](who-costs-most.md) | Naming the keys and clients that cost most, behind gateways too |
 | [export](export.md) | A way out: export, and the feed that it follows |
@@ -165,6 +173,8 @@ Read these first, in order.
 |---|---|
 | [fresh-pools](fresh-pools.md) | Why a fresh, roomy pool is slow |
 | [what-the-disk-costs](what-the-disk-costs.md) | Where a commit's time goes |
+| [commits-and-cores](commits-and-cores.md) | A commit's tail: requests, cores and the host |
+| [late-windows](late-windows.md) | What makes the evening's windows late |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Throughput before and after the fixes in bugs/ |
 | [assumptions](assumptions.md) | Which bugs no server can prevent, and the attempt to break each argument |
 | [changed-tests](changed-tests.md) | Which changed tests were looser, and how each was restored |
@@ -175,6 +185,8 @@ Read these first, in order.
 | [breaking-the-fixes](breaking-the-fixes.md) | An independent attempt to break each fix since 513b6629 |
 | [recorded-check-of-1372c49e](recorded-check-of-1372c49e.md) | The recorded loads under faults, and an attempt to break the rule for given-up writes |
 | [recorded-check-of-a858e1ad](recorded-check-of-a858e1ad.md) | The same for bridges, shared connections and the archive |
+| [recorded-check-of-9cc010f9](recorded-check-of-9cc010f9.md) | An earlier such check |
+| [recorded-check-of-briefings](recorded-check-of-briefings.md) | The same for briefings, the disk's path, the feed and the standby |
 | [checks-of-changed-tests](checks-of-changed-tests.md) | Whether each changed test is as strict as before |
 | [outside-check](outside-check.md) | Checking the promises with no code in common, and each run's results |
 | [generating-load](generating-load.md) | Load that measures the server and not the generator |

@@ -17,9 +17,13 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B508](B508-scan-repeats-after-restarts.md) | After a rolling restart, a cluster client's scan repeats every key | Ending the repeats loses keys for clients with older maps |
 | [B542](B542-tagged-scan-repeats.md) | A scan of every node for one hash tag repeats its keys | Caused by B507's fix. Ending the repeats brings that back |
 | [B583](B583-pending-segments-stay.md) | An owner keeps a few segments that it never uses | Seen in one seed, and not traced |
-| [B630](B630-relays-fall-behind.md) | At full size, relays of hot slots fall seconds behind | Not traced |
-| [B631](B631-no-moves-under-overload.md) | An overloaded, uneven fleet is not levelled | Not fixed |
-| [B632](B632-moves-take-a-minute.md) | At full size, a doubling takes over 20 s, and a shrink up to 90 | Not traced |
+| [B631](B631-no-moves-under-overload.md) | An overloaded, uneven fleet is not levelled | Fixed, except near full capacity |
+| [B632](B632-moves-take-a-minute.md) | At full size, a doubling takes over 20 s, and a shrink up to 90 | Much reduced at a quarter of the size |
+| [B660](B660-queued-member-lags.md) | A member with a full link is taken to lag, and its reads are sent again | A patch is in experiments/ |
+| [B675](B675-live-nodes-are-taken-over.md) | On rented machines, live nodes are taken over | Not traced |
+| [B676](B676-relays-go-with-their-owner.md) | A hot slot loses its relays when its owner falls silent | Not fixed |
+| [B680](B680-gaps-at-full-rate.md) | Heavy writes leave gaps in the archive | Not traced |
+| [B690](B690-full-pool-stops-taking-expire.md) | A full pool can stop taking `EXPIRE` for good | Not traced |
 
 ## Partly fixed
 
@@ -259,6 +263,8 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B615](B615-two-moves-lose-a-second.md) | Two quick moves left a second that the archive did not cover |
 | [B640](B640-bridge-leaves-a-gap.md) | An owner's death during a bridge left a gap in the archive |
 | [B582](B582-slow-network-hides-age.md) | A slow network made a given-up write pass for a half-closed one |
+| [B630](B630-relays-fall-behind.md) | At full size, relays of hot slots fell seconds behind |
+| [B691](B691-feed-skips-bridged-states.md) | The feed skipped states that were bridged |
 | [B641](B641-dbsize-miscounts-renames.md) | `DBSIZE` was wrong while keys were renamed |
 | [B642](B642-empty-machine-cannot-be-repaired.md) | A machine of several members that came back empty could not be repaired |
 | [No number](long-reply-is-copied-in-one-turn.md) | A write's long reply is copied in one turn |
