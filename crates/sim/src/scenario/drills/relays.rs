@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_control::{Identity, View};
+use tenure_control::{Identity, View, inspect};
 use tenure_host::sleep;
 use tenure_resp::{Value, key_slot};
 
@@ -19,6 +19,10 @@ use crate::world::{Clock, MachineId, Process};
 
 const NODES: usize = 5;
 const ADDRESSES: usize = 16;
+/// Between reads of the hot key. They must be enough to be sampled, and too few to make the fleet busy, or M4 would act.
+const READ_GAP: Duration = Duration::from_millis(10);
+const READS_PER_LOOK: usize = 20;
+const PATIENCE: Duration = Duration::from_secs(130);
 const DISTANCE: Duration = Duration::from_millis(15);
 /// Relays are provoked by chance, after about 30 on average.
 const MOST_SURVEYS: usize = 1000;
@@ -53,31 +57,46 @@ pub async fn come_to_rest(cluster: &Rc<Cluster>) -> Result<(), String> {
 }
 
 pub async fn leave_out_the_slow(cluster: &Rc<Cluster>) -> Result<(), String> {
-    let (world, distant) = (&cluster.world, cluster.new_machine());
+    let (world, pool, slot) = (&cluster.world, cluster.open_pool().await?, key_slot(b"hot"));
     world.set_calm(true);
     world.network.is_steady.set(true);
-    world.network.move_away(distant, DISTANCE);
-    cluster.start_compute_node(Some(distant));
+    cluster.start_compute_node(None);
     sleep(SERVICE_DEADLINE).await;
-    world.set_calm(false);
-    let (slot, pool) = (key_slot(b"hot"), cluster.open_pool().await?);
-    let is_left_out = |view: &View| {
-        let owner = view.route(pool.layout().partition_of(slot)).map(|route| &route.owner.identity);
-        let is_distant = |node: &Identity| is_on(distant, node);
-        let is_relay = |node: &Identity| view.relays(slot).contains(&node.node);
-        let mut others = view.workers().map(|worker| &worker.identity).filter(|&node| Some(node) != owner);
-        owner.is_some_and(is_distant)
-            || owns_any(view, distant) && others.all(|node| is_relay(node) != is_distant(node))
+
+    let owner = |view: &View| Some(view.route(pool.layout().partition_of(slot))?.owner.identity.clone());
+    let view = inspect(&pool).await.map_err(|error| error.to_string())?.view;
+    let mut near = Vec::from_iter(cluster.compute_nodes().iter().map(|node| node.process.machine));
+    let may_relay = |&machine: &MachineId| {
+        owns_any(&view, machine) && !owner(&view).is_some_and(|it| is_on(machine, &it))
     };
-    for _ in 0..MOST_SURVEYS {
-        ask_every_node(cluster).await;
-        if cluster.plan_comes_to(Duration::from_millis(1), is_left_out).await? {
+    let distant = near.remove(near.iter().position(may_relay).ok_or("no node could relay")?);
+    world.network.move_away(distant, DISTANCE);
+    sleep(SERVICE_DEADLINE).await;
+
+    world.set_calm(false);
+    let is_left_out = |view: &View| {
+        let is_relay = |node: &Identity| view.relays(slot).contains(&node.node);
+        let mut others =
+            view.workers().map(|worker| &worker.identity).filter(|&node| Some(node) != owner(view).as_ref());
+        owns_any(view, distant) && others.all(|node| is_relay(node) != is_on(distant, node))
+    };
+    let (mut client, deadline) =
+        (Client::new(cluster.workload.clone(), Habits::default()), world.now() + PATIENCE);
+    while world.now() < deadline {
+        for _ in 0..READS_PER_LOOK {
+            for machine in &near {
+                let address = format!("{}{}", machine.ip(), Client::PORT);
+                client.exchange(&address, vec![vec![b"GET".to_vec(), b"hot".to_vec()]]).await;
+            }
+            sleep(READ_GAP).await;
+        }
+        if cluster.plan_comes_to(READ_GAP, is_left_out).await? {
             world.set_calm(true);
             world.network.move_away(distant, Duration::ZERO);
             return Ok(());
         }
     }
-    Err("a slow node was always among the relays".into())
+    Err("the relays were never all the nodes but the slow one".into())
 }
 
 /// Asks every node for the hot key, from each address.
