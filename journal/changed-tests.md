@@ -247,5 +247,20 @@ The same model read these as they came.
 | The planner's two tests of its pace | Replaced with the budget of bytes. Two evenings now bound the time that moves take. |
 | `slow_takeovers_from_a_lost_zone…`, the drills of bridges and seats | As strict. A quarter of the drills' handovers still go through the pool. |
 | `ticks.rs`, now `lone_store/frames.rs` | Replaced with held frames, as are the trials' five unit tests. Stricter on slow networks, and **looser** on quick ones. Eight clients that await replies may wait up to twice as long as a lone one, where under 1% of their frames could be held. Nothing bounds the frames of an open load on a near pool, and 3 members at 1 ms may have 0.25 a request at 20,000 a second, not 0.2 at 35,000. [The journal](rounds.md) has both designs' counts. No fault test. |
+| The drill `relays`, in its scene of a slow node | **The old form was wrong.** In seed 421 the slot had no relays at all for the last 139 s, since too few of its reads were sampled to provoke any. The new form is **stricter**: it no longer excuses a slow node that owns the slot, and has 130 s, where that seed had 140. With M41 broken it fails at seed 0, where the old one failed at seed 25. |
+| The drill of expiries' events | Stricter. It keeps its round of 16 writers, and adds two of 128, since batches now seldom wait to leave. S89's sabotage is caught again, at seed 8. |
 | C67's test | Still ignored. Two in simulated time replaced it, found [B660](bugs/B660-queued-member-lags.md), and were taken back until that is fixed. |
 | The simulator's trap for a wipe | The old form was wrong. It took the rest of a partly sent page for one, and so cut a cycle's connection in 5 seeds of 200 of `cut-frees`. It now also needs a segment's address and length. |
+
+## The drill of a slow relay
+
+Seed 421 failed in CI, and about one in a hundred did. **The drill was wrong.** Nodes sample one request in 32, and it sent seven reads a second, so those seeds never had relays to judge.
+It also excused a slow node that owned the slot. That node had just joined, and probably often got it: the sabotage M41 was first caught by the fifth seed.
+
+| Form | Seeds that failed | M41 |
+|---|---|---|
+| Seven reads a second | 2 of 200 | Caught by seed 4 |
+| Bursts of 128, and of 32 | 10 and 3 of 400. Bursts make the fleet busy, and M4 then takes the slow node's partitions | Not caught in 20 |
+| Even reads, up to 100 a second. The slow node is chosen after the join, and there is no excuse for an owner | 0 of 280, with 421 | Caught by seed 0 |
+
+The last is stricter than the first. It was written by the model that wrote the rule.

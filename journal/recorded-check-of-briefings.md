@@ -97,3 +97,11 @@ With three gateways that increment one key, 35 to 64% of the writes are now doub
 | The same | `torn_cluster` | 39,215 | | 121 cuts | Right, with 11 backups |
 | The same | `feeds`, seed 6, asking for every step | 8,250 steps | | 11 faults and a gap | Right |
 | The same | B691's script | 970 | | 15 | No value is missing |
+| The same | `feeds`, seed 7, with memory nodes that stutter | 9,744 steps | | 19 faults and a gap | Right |
+| The same | `rolling`, from 513b6629, back and up again | 803,980, and 445,731 through gateways | 140 | 9 faults | Right. 1.7 s. |
+| The same | `handovers`, seed 35, segments of 8 KiB, two gateways | 418,955 | 4,487 | 328 | **Failed, by its settings.** See below. |
+| The same | That, with `large=20000` | 1,062,822 | 3,992 | 282 | Every answer was right. **It failed on waits of 10 s,** by a fault of the load. |
+
+- In the first of those two, 16 groups had no valid order. Segments of 8 KiB limit a value to 64 KiB, and the seed chose values of up to 100 KB. The checker's model has no such error inside a transaction or a script. It explains ten groups at most, and all ten stopped at that error.
+- In the second, two faults each started one node again, so a process ran that the load took for dead. The probe does not follow `MOVED` to such a node, and the three waits that were printed were all for that. The load now starts a node only once.
+- With that mended, `handovers` passed on the same build: 1.1 million requests, through 309 events.

@@ -23,6 +23,11 @@ SIGNALS = threading.RLock()
 class Host(storm.Host):
     """The end of a stutter must not thaw a node that a fault has frozen."""
 
+    def start(self):
+        """Two faults may have killed it."""
+        if not self.up():
+            super().start()
+
     def pause(self, frozen):
         with SIGNALS:
             super().pause(frozen)
