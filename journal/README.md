@@ -125,6 +125,7 @@ Read these first, in order.
 | [evening-events](evening-events.md) | What makes the evening late |
 | [stalled-members](stalled-members.md) | Acknowledging a late write from any two seats |
 | [rehearsal](rehearsal.md) | A run at a quarter of the size, and beside Valkey |
+| [second-run-at-full-size](second-run-at-full-size.md) | The evening at full size, with two threads on each server |
 | [briefings](briefings.md) | What a move and a takeover read |
 | [pace-of-moves](pace-of-moves.md) | How many partitions move at once, and levelling under overload |
 | [planned-heirs](planned-heirs.md) | Heirs that leave the fleet level after any loss |
