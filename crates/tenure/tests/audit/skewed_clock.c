@@ -1,5 +1,5 @@
-/* Preloaded into a node, moves its clocks by the two int64s in CLOCK_SKEW_FILE, which may change: seconds to add to
-   the wall clock, and seconds for which every clock has stood still. */
+/* Preloaded into a node, moves its clocks by the int64s in CLOCK_SKEW_FILE, which may change: seconds to add to
+   the wall clock, seconds for which every clock has stood still, and, if there is a third, further nanoseconds of that. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -24,13 +24,22 @@
 #define SECOND_ARGUMENT(context) (context)->uc_mcontext.regs[1]
 #endif
 
-static volatile const struct { int64_t wall, stood_still; } *skew;
+static volatile const struct { int64_t wall, stood_still, stood_still_ns; } *skew;
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
-    int result = syscall(SYS_clock_gettime, clock == CLOCK_BOOTTIME ? CLOCK_MONOTONIC : clock, time);
-    if (result == 0 && skew)
-        time->tv_sec += (clock == CLOCK_REALTIME ? skew->wall : 0) - skew->stood_still;
-    return result;
+    int64_t stood_still_ns;
+    /* A reading from before a pause must not lose that pause too. */
+    do {
+        stood_still_ns = skew ? skew->stood_still_ns : 0;
+        if (syscall(SYS_clock_gettime, clock == CLOCK_BOOTTIME ? CLOCK_MONOTONIC : clock, time))
+            return -1;
+    } while (skew && stood_still_ns != skew->stood_still_ns);
+    if (skew) {
+        int64_t ns = time->tv_sec * 1000000000 + time->tv_nsec - stood_still_ns;
+        time->tv_sec = ns / 1000000000 + (clock == CLOCK_REALTIME ? skew->wall : 0) - skew->stood_still;
+        time->tv_nsec = ns % 1000000000;
+    }
+    return 0;
 }
 
 /* A node reads its boot-time clock without libc. With the vDSO hidden that takes a system call, which is trapped. */
