@@ -1,5 +1,7 @@
 """Follows an archive with `tenure changes` and `tenure standby`, while all of them fail: BINARY [SEED] [SECONDS] [changes|standby].
 
+With --bucket, the archive is in MinIO, which fails too. With --one-copy, both pools keep one copy.
+
 Each group of keys takes the same transactions, on small and large collections, and a Valkey says what each step must leave.
 The feed must show every step that was answered, whole and in order, but for those in a gap that it reports.
 A reader of the standby must never see part of a step, or an earlier one. Once promoted, the standby must have the last.
@@ -14,6 +16,7 @@ import threading
 import time
 from collections import Counter, defaultdict
 
+from harness.bucket import Bucket
 from harness.checks import check, judge
 from harness.fleet import Fleet
 from harness.network import text
@@ -229,13 +232,14 @@ def leave_a_gap(archivers, gateway):
 
 
 def case(lab, _):
-    rng, seconds = random.Random(int([*sys.argv, 1][2])), int([*sys.argv, 40, 40][3])
-    wanted, groups, url = (
-        sys.argv[4:] or ["changes", "standby"],
-        [f"g{n}" for n in range(6)],
-        str(lab.folder / "archive"),
+    words = [word for word in sys.argv if not word.startswith("--")]
+    rng, seconds = random.Random(int([*words, 1][2])), int([*words, 40, 40][3])
+    wanted, groups = words[4:] or ["changes", "standby"], [f"g{n}" for n in range(6)]
+    buckets, copies = [Bucket(lab)] if "--bucket" in sys.argv else [], 1 if "--one-copy" in sys.argv else 2
+    url = Bucket.url if buckets else str(lab.folder / "archive")
+    source, standby = (
+        Fleet(lab, compute=2, mib=64 * copies, partitions=n, init_args=["--copies", str(copies)]) for n in (8, 16)
     )
-    source, standby = (Fleet(lab, compute=2, mib=128, partitions=n) for n in (8, 16))
     entrance, standby_entrance, truth = (
         source.start_gateway(),
         standby.start_gateway(),
@@ -267,14 +271,14 @@ def case(lab, _):
             leave_a_gap(tools[:2], entrance)
             end += time.time() - began
         fleet = rng.choice([source, standby] if copiers else [source])
-        victim = rng.choice(rng.choice([tools + copiers] * 3 + [fleet.compute] * 2 + [fleet.memory]))
-        fault, is_tool = rng.choice(["kill", "pause"]), isinstance(victim, Tool)
+        victim = rng.choice(rng.choice([tools + copiers + buckets] * 3 + [fleet.compute] * 2 + [fleet.memory]))
+        fault, is_tool = rng.choice(["kill", "pause"]), isinstance(victim, Tool | Bucket)
         seen[f"{fault} {victim.name if is_tool else victim.command[1]}"] += 1
         victim.kill() if fault == "kill" else victim.signal(signal.SIGSTOP)
         time.sleep(rng.choice([0, 0.3, 1, 4 if is_tool else 1]))
         victim.start() if fault == "kill" else victim.signal(signal.SIGCONT)
         time.sleep(rng.uniform(0.2, 1))
-        fleet.wait_safe()
+        fleet.wait_safe() if copies == 2 else fleet.settle()
     stop.set()
     for thread in writers:
         thread.join()
@@ -292,8 +296,8 @@ def case(lab, _):
         copiers[0].kill()
         copiers[0].finish("--promote")
         with Connection(standby_entrance.listen) as connection:
-            copies = {group: digest(connection, group) for group in groups}
-            judge(copies == ends, f"the promoted standby has {copies}, not {ends}")
+            held = {group: digest(connection, group) for group in groups}
+            judge(held == ends, f"the promoted standby has {held}, not {ends}")
             extra = set(connection.call("KEYS", "*")) - {key.encode() for group in groups for key in keys_of(group)}
             judge(not extra, f"the promoted standby also has {extra}")
     promoted.set()

@@ -72,6 +72,7 @@ class Host:
         self.process: subprocess.Popen[bytes] | None = None
         self.frozen = self.sick = self.leaving = False
         self.words: list[str] = []
+        self.settings: list[str] = []  # For the node's environment, as NAME=value.
         self.disk, self.log = world.folder / name, world.folder / f"{name}.log"
         self.boot_id = world.folder / f"{name}.boot-id"
         self.boot_id.write_text(f"{uuid.uuid4()}\n")
@@ -113,6 +114,8 @@ class Host:
                 "exec",
                 self.space,
                 *own_id,
+                "env",
+                *self.settings,
                 binary,
                 *self.words,
                 "--listen",
@@ -585,6 +588,9 @@ def main() -> int:
             for k in "groups depth size large large_one_in skew hot clients pause partitions deadlines writes flood flood_depth".split()
             + ["cross", "haste", "spice"]
         ] + [f"-gateway={host.address}" for host in w.gateways]
+        # Segments under 32 KiB lower the limit on a value.
+        segment_kib = int(o["segment"].removesuffix("KiB")) if o["segment"].endswith("KiB") else 1024
+        flags += [f"-largest={segment_kib**2 * 1024}"] * (segment_kib < 32)
         with (folder / "result").open("w") as result:
             loader = subprocess.Popen(
                 [

@@ -782,6 +782,7 @@ func sweep(groups []*group, patience time.Duration, verbs ...verb) int {
 func main() {
 	flag.Int64Var(&late, "late", late, "how many ms after its deadline a key may be served")
 	flag.Int64Var(&early, "early", early, "how many ms before its deadline a key may vanish")
+	flag.IntVar(&largest, "largest", largest, "the most bytes that the pool takes in a value")
 	flag.Func("gateway", "a gateway's address; may be repeated", func(address string) error {
 		gateways = append(gateways, address)
 		return nil
@@ -854,7 +855,7 @@ func main() {
 			for g := range work {
 				verdict, at, ops := judge(g.ops)
 				book.Lock()
-				if verdicts[verdict]++; verdict != "ok" && verdicts[verdict] <= 10 {
+				if verdicts[verdict]++; verdict != "ok" && verdicts[verdict] <= 100 {
 					fmt.Fprintf(details, "%s: %s, slot %d\n%s", verdict, g.tag, g.slot, explain(g.ops, at, ops))
 				}
 				served += len(ops)
