@@ -45,10 +45,15 @@ class Run:
     def host_of(self, node: int) -> Host:
         return self.hosts[self.facts["addresses"][node].rpartition(":")[0]]
 
+    def addresses(self, nodes: list[int], kind: str = "addresses") -> list[str]:
+        """Of all their threads."""
+        firsts = (self.facts[kind][node].rpartition(":") for node in nodes)
+        return [f"{host}:{int(port) + thread}" for host, _, port in firsts for thread in range(self.facts["threads"])]
+
     def by_second(self, node: int, name: str) -> list[int]:
         """As the generators saw it."""
-        figures = self.timeline["nodes"].get(self.facts["resolved"][node])
-        return list(figures[name]) if figures else [0] * self.facts["seconds"]
+        threads = filter(None, map(self.timeline["nodes"].get, self.addresses([node], "resolved")))
+        return list(map(sum, zip([0] * self.facts["seconds"], *(figures[name] for figures in threads))))
 
     def bare(self, probe: str, figure: str) -> float:
         """Of the median server."""
@@ -82,7 +87,7 @@ class Run:
                 # Silence shows nothing until it has outlasted the usual slow exchange.
                 silence = 0 if action == "kill" else self.bare("round_trip", "p99_ms") / 1000
                 yield phase(action, start, silence + self.handover(), self.takeovers(named, start, end - second))
-                nodes = self.timeline["seconds"][end - 1]["nodes"]
+                nodes = self.timeline["seconds"][end - 1]["nodes"] // self.facts["threads"]
             elif action == "zone-back":
                 yield from self.returns(start)
 
@@ -108,13 +113,14 @@ class Run:
     def leaves(self, nodes: list[int], start: float) -> list[tuple[float, Host]]:
         def wait(node: int) -> float:
             ends = self.host_of(node).logged(f"compute-{node}", "left the cluster")
-            return min((time - start for time, _ in ends if time > start), default=inf)
+            delays, threads = sorted(time - start for time, _ in ends if time > start), self.facts["threads"]
+            return float(delays[threads - 1]) if len(delays) >= threads else inf
 
         return [(wait(node), self.host_of(node)) for node in nodes]
 
     def takeovers(self, victims: list[int], start: float, length: float) -> list[tuple[float, Host]]:
         """Each heir's last."""
-        addresses = [self.facts["addresses"][node] for node in victims]
+        addresses = self.addresses(victims)
         # The victims were struck by their own clocks.
         start -= median(self.host_of(node).clock_ahead(start) for node in victims)
         lasts = []

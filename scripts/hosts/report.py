@@ -17,7 +17,7 @@ from records import read_records
 from times import print_table
 
 HEADINGS = (
-    "at", "event", "nodes", "answered/s", "failed", "GET p50", "p99", "worst p99", "SET p99", "longest",
+    "at", "event", "threads", "answered/s", "failed", "GET p50", "p99", "worst p99", "SET p99", "longest",
     "B/request", "worst", "verbs/read", "frames", "confirms", "moves", "takeovers", "victim's after",
 )  # fmt: skip
 
@@ -62,19 +62,21 @@ def figures(seconds: list[Any]) -> list[str]:
     ]
 
 
-def print_events(run: Any, seconds: list[Any], takeovers: list[tuple[float, str]]) -> None:
+def print_events(run: Run) -> None:
+    facts, seconds, takeovers = run.facts, run.timeline["seconds"], read_takeovers(run)
+
     def row(event: Any, end: int) -> list[str]:
-        at, since = event["second"], run["start"] + event["second"]
+        at, since = event["second"], facts["start"] + event["second"]
         # An heir's clock may be a little behind the victim's.
         taken = [(time - since, owner) for time, owner in takeovers if -0.1 <= time - since < end - at - 0.1]
-        victims = [run["addresses"][node] for node in event["nodes"] if event["action"] in FAULTS]
+        victims = run.addresses(event["nodes"]) if event["action"] in FAULTS else []
         delays = [delay for delay, owner in taken if owner in victims]
         last = f"{max(delays):.3f} s" if delays else ""
         return [f"{at} s", event["action"], *figures(seconds[at:end]), str(len(taken)), last]
 
-    ends = [event["second"] for event in run["events"][1:]] + [run["seconds"]]
-    whole = row({"second": 0, "action": "all", "nodes": []}, run["seconds"])
-    print_table([HEADINGS, *map(row, run["events"], ends), whole])
+    ends = [event["second"] for event in facts["events"][1:]] + [facts["seconds"]]
+    whole = row({"second": 0, "action": "all", "nodes": []}, facts["seconds"])
+    print_table([HEADINGS, *map(row, facts["events"], ends), whole])
 
 
 def show(out: Path, name: str, tenure: str, clock_skew: str = "50ms") -> bool:
@@ -87,7 +89,7 @@ def show(out: Path, name: str, tenure: str, clock_skew: str = "50ms") -> bool:
         return False
     description = next(out.rglob(f"{name}/run.json"))
     run = Run(json.loads(description.read_text()), json.loads(timeline.read_text()), read_records(out))
-    print_events(run.facts, run.timeline["seconds"], read_takeovers(run))
+    print_events(run)
     if all(host.facts("probe") for host in run.servers()):
         times.show(run)
     print()

@@ -30,7 +30,7 @@ from tenure_nodes import Tenure
 from valkey_nodes import Valkey
 
 KEYS_FOR_A_REQUEST_A_SECOND = 200
-# For all generators together. A closed loop's requests gather at the slowest node, which must answer them in seconds.
+# For all generators together. A closed loop's requests gather at the slowest node, which must answer them in 30 s.
 SWEEP_WINDOW = 120_000
 # On a starved host, a generator has taken over five seconds to get ready.
 GENERATORS_LEAD = 12
@@ -43,17 +43,19 @@ def parse() -> argparse.Namespace:
     add = parser.add_argument
     add("hosts", type=Path, help="a file with lines of ROLE HOST; roles: memory, compute, load, operator, valkey")
     add("step", choices=["probe", "start", "load", *SCENARIOS, "stop"], help="stop also deletes the data")
-    add("--keys", type=int, default=400_000_000, help="the same for every step, as the next seven are")
+    add("--keys", type=int, default=400_000_000, help="the same for every step, as the next eight are")
     add("--value-size", type=int, default=1000, help="in bytes")
     add("--pool-ratio", type=float, default=3.0, help="the pool's size over the data's, for both copies")
     add("--cache", help="each compute node's, such as 42MB (default: the full fleet's hold 1%% of the data)")
     add("--compute-per-host", type=int, default=1, help="compute nodes on each of their hosts")
+    add("--compute-threads", type=int, default=1, help="threads of each compute node")
     add("--members", type=int, default=1, help="memory nodes on each of theirs")
     add("--valkey-per-host", type=int, default=1, help="primaries on each Valkey host, which has as many replicas")
     add("--zones", type=int, help="deal each role's hosts to this many zones in turn (default: each host is one)")
     add("--rate", type=int, help="requests a second (default: 2 million for 400 million keys)")
     add("--nodes", type=int, help="compute nodes, or Valkey primaries, at the most (default: all)")
     add("--overwrite", type=float, default=1.0, help="load writes random keys this many times their number")
+    add("--window", type=int, default=SWEEP_WINDOW, help="requests in flight while loading or reading back")
     add("--member", type=int, default=3, help="the memory or Valkey host that fails; an evening destroys the next")
     add("--machines-fail", action="store_true", help="you power off, restart and destroy machines, so kill no process")
     add("--valkey", action="store_true", help="run Valkey Cluster instead of Tenure")
@@ -109,7 +111,8 @@ class Part:
         self.machine = machine = Machine(options.host, read_hosts(options.hosts), directory, out, options.secrets)
         self.system: Tenure | Valkey = Tenure(
             machine, options.tenure, options.keys, options.value_size, options.pool_ratio, options.port,
-            options.compute_per_host, options.members, options.zones, options.cache, shlex.split(options.init_flags),
+            options.compute_per_host, options.compute_threads, options.members, options.zones, options.cache,
+            shlex.split(options.init_flags),
         )  # fmt: skip
         if options.valkey:
             self.system = Valkey(machine, options.port, options.valkey_per_host)
@@ -195,7 +198,7 @@ class Part:
             command += ["--password-file", machine.secrets / "password", "--keys", str(options.keys)]
             command += ["--value-size", str(options.value_size)]
             generators = len(machine.hosts["load"])
-            command += ["--sweep-window", str(SWEEP_WINDOW // generators)]
+            command += ["--sweep-window", str(options.window // generators)]
             command += ["--part", f"{place}/{generators}", *flags, *shlex.split(options.bench_flags)]
             with (out / f"{workload}.txt").open("a") as log:
                 subprocess.run(command, stdout=log, stderr=log, check=True)
@@ -230,6 +233,7 @@ class Part:
                 # The generators know nodes by these.
                 resolved = [f"{gethostbyname(host)}:{port}" for host, port in (each.split(":") for each in addresses)]
                 facts = {"start": start, "hosts": machine.hosts, "addresses": addresses, "resolved": resolved}
+                facts["threads"] = 1 if options.valkey else options.compute_threads
                 (out / "run.json").write_text(json.dumps(asdict(scenario) | facts))
                 work.append(threads.submit(record_health))
             for task in work:

@@ -27,6 +27,7 @@ class Tenure:
     # Memory nodes listen from here on, and compute nodes on the ports after theirs.
     port: int
     compute_per_host: int
+    threads: int
     members: int
     zones: int | None
     cache: str | None
@@ -43,8 +44,9 @@ class Tenure:
         return f"zone-{self.machine.hosts[role].index(host) % self.zones}" if self.zones else host
 
     def address(self, node: int, offset: int = 0) -> str:
+        """Of its first thread. The others take the next ports."""
         turn, place = divmod(node, len(self.machine.hosts["compute"]))
-        return f"{self.machine.hosts['compute'][place]}:{self.port + self.members + turn + offset}"
+        return f"{self.machine.hosts['compute'][place]}:{self.port + self.members + turn * self.threads + offset}"
 
     def metrics_pages(self) -> list[str]:
         """Of the nodes that this host may run, as NODE=HOST:PORT."""
@@ -102,7 +104,7 @@ class Tenure:
             case "join":
                 cache = self.cache or int(self.data() * CACHE_SHARE / self.full_fleet())
                 for node in self.own(event.nodes):
-                    flags = ["--listen", self.address(node), "--cache", cache]
+                    flags = ["--listen", self.address(node), "--cache", cache, "--threads", self.threads]
                     flags += ["--metrics-listen", self.address(node, METRICS)]
                     flags += ["--zone", self.zone("compute", machine.name)] if self.zones else []
                     machine.start(f"compute-{node}", self.command("compute", *flags))
