@@ -2,6 +2,7 @@
 `SET key old`, times out and hangs up. It sends `SET key new` to the same place, on a connection that it already had. The node wakes.
 
 Right: the key is new once that is acknowledged. --gateway pauses a gateway instead. --control pauses it with its clocks running.
+--shared: the pool is on three machines, of which the paused one runs a memory node too. --alone: it runs the whole pool.
 """
 
 import signal
@@ -20,11 +21,16 @@ ROUNDS, KEYS = 4, [f"key:{n}" for n in range(8)]
 
 
 def case(lab, control):
-    shim, skew = lab.folder / "clock.so", lab.folder / "skew"
+    shim, skew = lab.folder / "stopped.so", lab.folder / "skew"
     lab.run("cc", "-shared", "-fPIC", "-o", str(shim), str(PROJECT / "crates/tenure/tests/audit/skewed_clock.c"))
     skew.write_bytes(bytes(24))
     env = {"LD_PRELOAD": str(shim), "CLOCK_SKEW_FILE": str(skew), "CLOCKS_MAY_STOP": "1"}
     cluster, has_gateway = Cluster(lab, compute=0, mib=48, partitions=8), "--gateway" in sys.argv
+    paused = cluster.memory[: 1 if "--shared" in sys.argv else 3 if "--alone" in sys.argv else 0]
+    for node, machine in zip(cluster.memory, lab.machines(0, 0, 0)) if paused else []:
+        node.kill()
+        node.env = env if node in paused else machine
+        node.start()
     front = cluster.add(env={} if has_gateway else env)
     cluster.settle()
     if has_gateway:
@@ -32,11 +38,14 @@ def case(lab, control):
         front.env = env
         front.start()
         front.wait_listening()
+    paused.append(front)
     stood_still_ns, undone, kept = 0, 0, Connection(front.listen)
     for _ in range(ROUNDS):
         time.sleep(1.5)
         expect(kept.pipeline([("SET", key, "first") for key in KEYS]), ["OK"] * len(KEYS), "writes before the pause")
-        front.freeze()
+        for node in paused:
+            node.freeze()
+        time.sleep(0.01)  # For their other threads.
         stopped_at, clients = time.monotonic_ns(), [Connection(front.listen) for _ in KEYS]
         for client, key in zip(clients, KEYS):
             client.send([("SET", key, "old")])
@@ -48,7 +57,8 @@ def case(lab, control):
         stood_still_ns += 0 if control else time.monotonic_ns() - stopped_at
         with skew.open("r+b") as file:
             file.write(struct.pack("qqq", 0, 0, stood_still_ns))
-        front.signal(signal.SIGCONT)
+        for node in paused:
+            node.signal(signal.SIGCONT)
         acknowledged = [key for key in KEYS if kept.read() == "OK"]
         time.sleep(0.5)
         undone += sum(kept.call("GET", key) != b"new" for key in acknowledged)
