@@ -264,3 +264,20 @@ It also excused a slow node that owned the slot. That node had just joined, and 
 | Even reads, up to 100 a second. The slow node is chosen after the join, and there is no excuse for an owner | 0 of 280, with 421 | Caught by seed 0 |
 
 The last is stricter than the first. It was written by the model that wrote the rule.
+
+## Changes up to `673f9e95`, read by another model
+
+It wrote none of them, and read each file's whole history since 513b6629.
+
+| Test | Verdict |
+|---|---|
+| `power.c` | **Stricter.** It tears vectored writes, and aborts at any kind of write that it cannot see. A write with `O_DSYNC` retires only its own records. With either file's syncs ignored, `torn_verbs` failed in the node's first life, and without that it passed 25 cuts. |
+| `data/archive.rs` | As strict. The gap's steps moved into a function, in the same order. The test that B615 failed was ignored twice, and runs again. The manual's check now skips `tenure_build_info`, which every process has. |
+| `evening/stage.rs` | As strict. `has_no_faults` is off unless a test sets it, and only a new one does. The pool is still brought near before the blackout. A phase ends by the same rule. |
+| `crowd.rs` | As strict: with no hot key, the same dice give the same requests. **The hot key's replies are in no history,** so an evening with one checks its delays and errors, and not its values. The drill `relays` and the load `hot_reads` check those. |
+| `tests/evening.rs` | Stricter. A lost zone's moves are now bounded too, and the shared `play` asserts each verdict. `moving_time` ends at nine tenths of the necessary moves, so its bound says nothing of the last tenth. |
+| `recipe.rs` | As strict. Only the sabotages `S118` and `S22.age` are gone, each with the code that it broke. `S141` and `S142` replace the first, and `S22.young` and `S20.later` the second. |
+| `appends.rs` | As strict: no property or action is gone, and `LinkFirst` is caught. Without that flaw a first piece has no effect, so the model assumes that nobody finds an unlinked piece. The sabotage `S231` checks the code. |
+| `loads/stutters.py` | As strict. Two faults could start one node twice, which left a process that the load could neither fail nor name to its probe. Every kill and pause still happens. |
+
+The same model made one change of its own. `loads/record` takes an error for a value over the pool's limit, if segments under 32 KiB have lowered that, and then requires it. With larger segments it is unchanged.

@@ -2,7 +2,7 @@
 
 The standby may show no write that was sent less than the delay ago, no part of a transaction, and nothing older than before.
 Once promoted, it must have every write that was answered before the time that it prints, and none that its delay bars.
-Both tools run on machines with wrong clocks.
+Both tools run on machines with wrong clocks. The seed also picks the delay for the promotion.
 """
 
 import contextlib
@@ -64,7 +64,8 @@ class Tool:
 
 
 def case(lab, _):
-    rng, seconds = random.Random(int([*sys.argv, 1][2])), int([*sys.argv, 50, 50][3])
+    seed, seconds = int([*sys.argv, 1][2]), int([*sys.argv, 50, 50][3])
+    rng = random.Random(seed)
     (lab.folder / "users.acl").write_text(USERS)
     (lab.folder / "password").write_text("ops-password\n")
     bucket, with_users = Bucket(lab), ["--acl-file", str(lab.folder / "users.acl")]
@@ -115,7 +116,7 @@ def case(lab, _):
                 time.sleep(rng.uniform(0.2, 1))
                 site.wait_safe()
         check(sum(newest.values()), "the standby took no write")
-        delay = rng.choice([DELAY, DELAY // 2, 0])
+        delay = [DELAY, DELAY // 2, 0][seed % 3]
         promotion = copiers[0].spawn("--promote", *["--delay", f"{delay}s"] * (delay != DELAY), stderr=subprocess.PIPE)
         said, ended = promotion.communicate(timeout=90)[1], time.time()
         judge(promotion.returncode == 0, f"the promotion failed: {said[-500:]}")

@@ -1,6 +1,7 @@
 """`storm`, while one machine's wall clock is stepped to and fro: BINARY [name=value ...].
 
 WRONG_CLOCK names that machine: c0 by default, or another such as m0 or g0. Keys must still expire on time.
+A node that hears only the wrong clock cannot outvote it, so with a memory node's, give compute_faults=kill,leave,freeze.
 """
 
 import os
