@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
-use tenure_host::{Instant, Recycled, Signal, end_of_turn, hooks};
+use tenure_host::{Instant, Recycled, Signal, end_of_turn, hooks, now};
 use tenure_orders::gauge::Charge;
 use tenure_orders::news::News;
 use tenure_orders::wire::{Permit, ToFront};
@@ -119,7 +119,7 @@ impl Caller {
             rank: OnceCell::new(),
             sender: Cell::new(0),
             shut_out: ShutOut::default(),
-            credit: Credit::default(),
+            credit: if hooks::sabotaged("S290") { Credit::default() } else { Credit::of_new_channel(now()) },
             replies,
             window: RefCell::default(),
             outgoing: RefCell::default(),

@@ -8,6 +8,9 @@
 //! A front whose machine was paused may not know how old its writes are. So after a silence its times count for nothing,
 //! until it has given a word, before which it looks at other machines' clocks.
 //!
+//! S290: this node cannot tell what was written before a partition came, so after a silence an arrival counts as a write.
+//! A new channel has been silent for ever.
+//!
 //! S280: that look takes a round trip too, so a front that has not been silent is asked for a **quick** word, without it.
 //!
 //! S108: a word takes a round trip, which may be long. So it is awaited for as long as its front's pulses come.
@@ -57,6 +60,10 @@ pub struct Credit {
 }
 
 impl Credit {
+    pub fn of_new_channel(now: Instant) -> Credit {
+        Credit { silent: Cell::new(Some((Instant::default(), now))), ..Credit::default() }
+    }
+
     pub fn note_bytes(&self, now: Instant) {
         if let Some(last) = self.heard_at.replace(Some(now)).filter(|&last| now >= last + SILENCE) {
             self.silent.update(|silent| Some((silent.map_or(last, |(began, _)| began), now)));
@@ -173,6 +180,7 @@ impl<N: Neighbour> Owner<N> {
         let Some(permit) = remote.permit else { return false };
         let with_margin = |seen_at: Instant| Instant(seen_at.0.saturating_sub(MARGIN.as_nanos() as u64));
         let since = match remote.caller.credit.silent.get() {
+            Some((began, _)) if with_margin(began) <= self.last_arrival.get() => return true,
             Some((began, _)) => with_margin(began.min(permit.seen_at)),
             None if now() >= permit.young_until => with_margin(permit.seen_at),
             None if hooks::sabotaged("S22.young") => return false,

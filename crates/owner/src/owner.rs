@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_commands::Message;
-use tenure_host::{Instant, TimeSlice, spawn};
+use tenure_host::{Instant, TimeSlice, now, spawn};
 use tenure_orders::gauge::Gauge;
 use tenure_orders::news::{Listening, News};
 use tenure_orders::{
@@ -77,6 +77,8 @@ pub struct Owner<N: Neighbour> {
     pub(crate) boards: Boards,
     pub(crate) fences: Fences,
     pub(crate) recent_writes: RecentWrites,
+    /// Of any partition (S290).
+    pub(crate) last_arrival: Cell<Instant>,
     pub(crate) waiting: Waiting<N>,
     /// Callers' orders have their own gauge, since two nodes' clients may each wait for the other node.
     pub(crate) orders: Rc<Gauge>,
@@ -116,6 +118,7 @@ impl<N: Neighbour> Owner<N> {
             boards: Boards::new(layout),
             fences: Fences::new(layout.partitions),
             recent_writes: RecentWrites::new(layout.partitions),
+            last_arrival: Cell::default(),
             waiting: Waiting::default(),
             orders: Gauge::new(ORDER_BYTES),
             begun_orders: Gauge::new(BEGUN_ORDER_BYTES),
@@ -160,6 +163,7 @@ impl<N: Neighbour> Owner<N> {
     /// As soon as the store has begun to serve the partition.
     pub fn note_arrival(&self, partition: PartitionId, was_given: bool) {
         self.fences.note_arrival(partition);
+        self.last_arrival.set(now());
         self.put_up_board(partition, was_given);
     }
 

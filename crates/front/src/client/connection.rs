@@ -132,7 +132,7 @@ impl Connection {
         stream: Stream,
         address: IpAddr,
         port: Port,
-        queued_since: Instant,
+        lateness: Lateness,
         flight: Rc<Flight>,
     ) -> Connection {
         let unknown = Ends { local: ([0; 4], 0).into(), remote: SocketAddr::new(address, 0) };
@@ -158,7 +158,7 @@ impl Connection {
             refusals: RefCell::default(),
             overtaking: RefCell::default(),
             timed_out_at: Cell::new(None),
-            lateness: Lateness::new(queued_since),
+            lateness,
             burst: Burst::default(),
             backlog: Backlog::default(),
             pacing: Pacing::default(),

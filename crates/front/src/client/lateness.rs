@@ -4,6 +4,7 @@
 //! care. A request that follows a silence may be of any age, and `serving::late` looks for a hang-up behind it.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::{Instant, hooks, latest_reading, now};
@@ -27,6 +28,12 @@ pub enum Search {
 }
 
 pub struct Lateness {
+    /// S145: no later than the connection's arrival, however long it took to be accepted.
+    queued_since: Instant,
+    /// S291: when its front last found that its clock had stood still, or could not tell.
+    clock_doubted_at: Rc<Cell<Instant>>,
+    /// S292: its excuse has waited for a look at other machines' clocks.
+    pub has_checked_clock: Cell<bool>,
     /// From when its client counts as having given up, once a hang-up has been seen.
     given_up_at: Cell<Option<Instant>>,
     /// When a request was last taken, or went on after being parked.
@@ -45,12 +52,14 @@ pub struct Lateness {
 }
 
 impl Lateness {
-    /// S145: `queued_since` is no later than the connection's arrival, however long it took to be accepted.
-    pub fn new(queued_since: Instant) -> Lateness {
+    pub fn new(queued_since: Instant, clock_doubted_at: Rc<Cell<Instant>>) -> Lateness {
         let (given_up_at, has_followers, first_began, doubted_until, silent_since) = Default::default();
         let (looked_at, busy_since) = (Cell::new(queued_since), Cell::new(queued_since));
         let search = Cell::new(Search::None);
         let lateness = Lateness {
+            queued_since,
+            clock_doubted_at,
+            has_checked_clock: Cell::new(false),
             given_up_at,
             looked_at,
             has_followers,
@@ -124,7 +133,9 @@ impl Lateness {
             let excuse = if hooks::sabotaged("S20.age") { Duration::from_secs(60) } else { HALF_CLOSE };
             self.given_up_at.set(Some(if is_early { began.min(at) + excuse } else { at }));
         }
-        self.given_up_at.get().is_some_and(|at| now() >= at)
+        let is_of_unknown_age =
+            || self.queued_since < self.clock_doubted_at.get() && !hooks::sabotaged("S291");
+        self.given_up_at.get().is_some_and(|at| now() >= at || is_of_unknown_age())
     }
 
     /// As far as can be seen.

@@ -8,7 +8,7 @@ use tenure_orders::wire::{self, Notice, Permit};
 use tenure_orders::{Failure, Sending};
 
 use crate::channel::Channel;
-use crate::client::{BEFORE_ANY_TIME_OUT, HALF_CLOSE};
+use crate::client::BEFORE_ANY_TIME_OUT;
 use crate::operation::Operation;
 use crate::replies::spell_out;
 use crate::routing::is_given_up;
@@ -88,8 +88,9 @@ pub async fn vouch(front: &Front, channel: &Channel) -> Result<Infallible, Failu
         channel.activity.until(|| !channel.doubted.borrow().is_empty()).await;
         let doubted = channel.doubted.take();
         // This machine may have been paused without its clocks counting that.
-        let is_time_known =
-            !channel.must_check_clock.take() || front.backend.confirmed_time_us(HALF_CLOSE).await.is_ok();
+        if channel.must_check_clock.take() {
+            front.check_clock().await;
+        }
         // It brings in any hang-up.
         tenure_host::next_turn().await;
         front.note_uncounted_pause();
@@ -97,15 +98,9 @@ pub async fn vouch(front: &Front, channel: &Channel) -> Result<Infallible, Failu
         while front.is_waking() {
             front.waking.judged.notified().await;
         }
-        let are_ages_known = is_time_known && front.clients.pauses.just_ended(tenure_host::now()).is_none();
-        let is_wanted = |write: &Operation| {
-            if let Some(client) = write.client().filter(|client| !are_ages_known && client.has_hung_up()) {
-                client.lateness.take_for_given_up();
-            }
-            !is_given_up(front, write)
-        };
         for (id, serial) in doubted {
-            let word = channel.with_write(id, |write| Some(write.serial) == serial && is_wanted(write));
+            let word =
+                channel.with_write(id, |write| Some(write.serial) == serial && !is_given_up(front, write));
             channel.notify(Notice::Word { is_wanted: word == Some(true) });
         }
     }

@@ -11,7 +11,7 @@ use tenure_host::{Listener, Stream, hooks, next_turn, now, prefetch, sleep, slee
 
 use super::overflow::turn_away;
 use super::{anonymous, backlog, overflow, retiring};
-use crate::client::{Connection, Port, Timer};
+use crate::client::{Connection, Lateness, Port, Timer};
 use crate::commands;
 use crate::state::Front;
 
@@ -47,8 +47,9 @@ pub async fn accept(front: &Rc<Front>, listener: Listener, port: Port) {
             let id =
                 front.counters.connections.get() * front.config.threads as u64 + front.config.thread as u64;
             let queued_since = if hooks::sabotaged("S145") { now() } else { listener.empty_at() };
+            let lateness = Lateness::new(queued_since, front.clients.pauses.clock_doubted_at.clone());
             let flight = front.clients.flight.clone();
-            let connection = Rc::new(Connection::new(id, stream, address, port, queued_since, flight));
+            let connection = Rc::new(Connection::new(id, stream, address, port, lateness, flight));
             front.clients.connections.borrow_mut().insert(connection.id, connection.clone());
             spawn(attend(front.clone(), connection));
         }

@@ -3,6 +3,8 @@
 //! A client that times out hangs up, sends the write again, and goes on to newer ones. The first copy may still be in
 //! its kernel, a proxy, or this node's socket. Whatever held it up also silenced its connection, and the hang-up is
 //! behind all that it sent.
+//!
+//! S292: on a node, the first write behind a half-close waits too, until the clock that excuses it has been checked.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -43,7 +45,9 @@ pub(super) fn holds(
     let has_followers = unread_bytes > 0 || connection.is_readable();
     let may_be_first = !was_parked && !connection.owes_replies();
     let wanted = connection.lateness.note_request(latest_reading(), may_be_first, has_followers);
-    if wanted == Search::None || connection.has_hung_up() {
+    let has_hung_up = connection.has_hung_up();
+    let may_wait = if has_hung_up { has_unchecked_excuse(front, connection) } else { wanted != Search::None };
+    if !may_wait {
         return false;
     }
     let was_kept = wanted == Search::ToTheEnd || front.is_waking();
@@ -59,7 +63,10 @@ pub(super) fn holds(
     connection.intake.set(Intake::AwaitingHangUp);
     let (front, connection) = (front.clone(), connection.clone());
     spawn(async move {
-        if !was_kept && bytes < SEGMENT_BYTES && !connection.has_backlog_in_socket() {
+        if has_hung_up {
+            front.check_clock().await;
+            connection.lateness.has_checked_clock.set(true);
+        } else if !was_kept && bytes < SEGMENT_BYTES && !connection.has_backlog_in_socket() {
             sleep(AFTER_FEW_BYTES).await;
         } else {
             search(&front, &connection, was_kept).await;
@@ -73,6 +80,15 @@ pub(super) fn holds(
         }
     });
     true
+}
+
+/// All of a gateway's writes are forwarded, and their owners have it check (S280, S290).
+#[cold]
+fn has_unchecked_excuse(front: &Front, connection: &Connection) -> bool {
+    !front.config.is_gateway()
+        && !connection.lateness.has_checked_clock.get()
+        && !connection.has_given_up()
+        && !hooks::sabotaged("S292")
 }
 
 fn may_write(connection: &Connection, call: &Call) -> bool {

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use tenure_host::{Instant, Signal, now};
 
 use super::Front;
+use crate::client::HALF_CLOSE;
 
 #[derive(Default)]
 pub struct Waking {
@@ -41,6 +42,14 @@ impl Front {
             self.clients.pauses.note_uncounted(began);
             self.lanes.attention_wanted.notify();
         }
+    }
+
+    /// S291: looks for such a pause now. Without an answer there may have been one.
+    pub(crate) async fn check_clock(&self) {
+        if self.backend.confirmed_time_us(HALF_CLOSE).await.is_err() {
+            self.clients.pauses.doubt_clock();
+        }
+        self.note_uncounted_pause();
     }
 
     pub(crate) fn is_waking(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Drills of S20 to S22, S145 and S146. A scripted client writes one key through a node that does not own it.
+//! Drills of S20 to S22, S145, S146 and S290 to S292. A scripted client writes one key through a node that does not own it.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -86,7 +86,31 @@ pub async fn give_up_and_write_again(cluster: &Rc<Cluster>) -> Result<(), String
     time_out_in_a_listeners_queue(&script).await?;
     hang_up_behind_a_backlog(&script).await?;
     time_out_as_a_write_is_forwarded(&script).await?;
-    time_out_on_a_slow_link(&script).await
+    time_out_on_a_slow_link(&script).await?;
+    time_out_at_a_suspended_gateway(&script).await?;
+    time_out_at_a_suspended_owner(&script).await
+}
+
+/// The owner has never heard this gateway, and so has not heard it fall silent.
+async fn time_out_at_a_suspended_gateway(script: &Script) -> Result<(), String> {
+    let (world, gateway) =
+        (&script.cluster.world, script.cluster.start_gateway(script.cluster.new_machine()));
+    sleep(TIME_OUT * 5).await;
+    let pause = TIME_OUT + world.dice.millis(100..=800);
+    gateway.suspend(world, pause);
+    send_and_close(&gateway, Client::GATEWAY_PORT, &["SET key old\r\n"], TIME_OUT).await?;
+    script.write_for_good("woken", pause * 2).await
+}
+
+/// Nobody replaces it, so the client writes again at the same node, and passes its own slow command.
+async fn time_out_at_a_suspended_owner(script: &Script) -> Result<(), String> {
+    let (world, owner) = (&script.cluster.world, &script.owner);
+    script.insist(owner, "SET key first").await?;
+    let pause = TIME_OUT + world.dice.millis(100..=800);
+    [owner, &script.front].iter().for_each(|node| node.suspend(world, pause));
+    let slow = world.dice.pick(&["DBSIZE", "WATCH key", "SCAN 0"]);
+    send_and_close(owner, Client::ANY_KEY_PORT, &[&format!("{slow}\r\nSET key old\r\n")], TIME_OUT).await?;
+    script.write_for_good("again", pause).await
 }
 
 /// Each request is answered before the next arrives, so the last passes for a new pipeline, and the close for a half-close.
