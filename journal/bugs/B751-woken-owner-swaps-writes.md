@@ -9,4 +9,6 @@
 - **Script.** `woken_front_swaps_writes`.
 - **Fix.** On a node, the first write of a connection that has hung up waits for a look at the pool's clocks. That costs a half-closed connection one round trip.
 - **Test.** The scene `time_out_at_a_suspended_owner` of the drill `given-up-writes`, with the sabotage `S292`. The script went from 32 of 32 to 0 of 32.
+- **The first fix was broken by its checker,** 32 times of 32, in the usual layout: a memory node on the paused machine had kept pace with it, and so hid the pause. Only other machines' clocks now count (`--shared`).
+- **With the whole pool on the paused machine** no clock can show the pause (`--alone`). S23 on nodes would stop that script. But it would not stop a write that is forwarded on a new channel, so this layout is now among the assumptions.
 - **What remains.** The clock is checked once for each connection. A client that half-closes, and gives up in a pause that begins after that check, sends no sign of it. The assumptions exclude that client.

@@ -335,10 +335,12 @@ impl Clock {
     /// With too few readings the last verdict stays, and goes on limiting this machine's wall clock.
     fn adopt(&self, mut readings: Vec<Reading>, is_enough: bool) {
         let (mut leapt_after, mut has_kept_pace) = (None, false);
+        // A memory node on this machine stands still with it.
+        let is_all_here = readings.iter().all(|reading| reading.machine == machine());
         for reading in &mut readings {
             let previous = self.readings.borrow();
             let previous = previous.iter().find(|previous| previous.member == reading.member);
-            if let Some(previous) = previous {
+            if let Some(previous) = previous.filter(|_| is_all_here || reading.machine != machine()) {
                 has_kept_pace |= reading.span.least_ms
                     <= previous.span.aged(reading.span.at).most_ms.saturating_add(EARLINESS_MS);
                 leapt_after = Some(previous.span.at);
