@@ -49,6 +49,7 @@ const SABOTAGES: &[&str] = &[
     "S11.own_clock",
     "S11.paused",
     "S111",
+    "H25",
     "S123",
     "S124",
     "S125",

@@ -53,8 +53,11 @@ impl<O: Operation> Store<O> {
         let ownership = self.ownership(id).ok_or(ScanError::NotOwner)?;
         let read = async |partition: &Rc<Partition>| {
             let time = self.clock().confirmed_time(CLOCK_PATIENCE).await?;
-            let changes = partition.read_changes(reading).await?;
-            if matches!(changes, Changes::Page(_)) {
+            let mut changes = partition.read_changes(reading).await?;
+            if let Changes::Page(page) = &mut changes {
+                for batch in &mut page.batches {
+                    batch.unix_second.take_if(|second| self.clock().may_have_misread(*second));
+                }
                 ownership.renew_stamp();
             }
             Ok((changes, time.earliest_ms))

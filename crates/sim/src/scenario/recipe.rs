@@ -373,7 +373,7 @@ impl Recipe {
             "S135.gap" | "S155" => Recipe::Drill(Drill::Unsubscribing),
             "S97" | "S156" => Recipe::Drill(Drill::Followers),
             "S11.own_clock" => Recipe::Drill(Drill::WrongClock),
-            "S11.paused" | "S111" => Recipe::Drill(Drill::StoppedClock),
+            "S11.paused" | "S111" | "H25" => Recipe::Drill(Drill::StoppedClock),
             "S15" => Recipe::OldDisk,
             "C2.migrate" | "S15.migrate" => Recipe::Migrated,
             "S15.giver" | "S15.heir" => Recipe::Drill(Drill::ShortLog),

@@ -14,6 +14,7 @@ mod vote;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -89,6 +90,8 @@ pub struct Clock {
     confirmation_came: Signal,
     /// This machine's clock has stood still at some time after this.
     stood_still_after: Cell<Option<Instant>>,
+    /// H25: from the first such pause to the last, in Unix seconds.
+    misread_seconds: RefCell<Range<u64>>,
     /// The clocks that have been reported. `None` is this node's.
     far: RefCell<BTreeSet<Option<MemberId>>>,
 }
@@ -109,6 +112,7 @@ impl Clock {
             want_rose: Signal::default(),
             confirmation_came: Signal::default(),
             stood_still_after: Cell::default(),
+            misread_seconds: RefCell::default(),
             far: RefCell::default(),
         });
         spawn(clock.clone().keep_polling());
@@ -240,6 +244,11 @@ impl Clock {
         self.stood_still_after.take()
     }
 
+    /// H25: whether this worker may have read that second after it had passed. Ask once the time is confirmed.
+    pub(crate) fn may_have_misread(&self, unix_second: u32) -> bool {
+        self.misread_seconds.borrow().contains(&unix_second.into()) && !hooks::sabotaged("H25")
+    }
+
     /// Succeeds if deadlines that were set from `origin` until now are not too early.
     pub(crate) async fn confirm(&self, origin: Origin, patience: Duration) -> Result<(), Error> {
         if !hooks::sabotaged("S11.paused") {
@@ -350,13 +359,21 @@ impl Clock {
             reading.span = narrowed.unwrap_or(reading.span);
         }
         // One clock that leaps alone has been set.
-        self.stood_still_after.update(|known| known.or(leapt_after.filter(|_| !has_kept_pace)));
+        let paused_after = leapt_after.filter(|_| !has_kept_pace);
+        self.stood_still_after.update(|known| known.or(paused_after));
+        let last_right_ms =
+            paused_after.map(|at| self.time().earliest_ms.saturating_sub(at.elapsed().as_millis() as u64));
         if is_enough {
             self.verdict.set(Some(verdict_of(&readings)));
             self.recent.set(None);
             self.report_far_clocks(&readings);
         }
         self.readings.replace(readings);
+        if let Some(last_right_ms) = last_right_ms {
+            let (seconds, end) = (&mut *self.misread_seconds.borrow_mut(), self.time().latest_ms / 1000);
+            let start = if seconds.is_empty() { last_right_ms / 1000 } else { seconds.start };
+            *seconds = start.min(last_right_ms / 1000)..end.max(seconds.end);
+        }
     }
 
     fn report_far_clocks(&self, readings: &[Reading]) {

@@ -152,7 +152,25 @@ pub async fn set_deadlines_after_a_pause(cluster: &Rc<Cluster>) -> Result<(), St
         }
         script.expect_keys(0, "just after their deadline").await?;
     }
-    Ok(())
+    date_a_write_after_a_pause(&mut script).await
+}
+
+/// H25. A rewind to a second of the pause would keep a write that was dated before it.
+async fn date_a_write_after_a_pause(script: &mut Script) -> Result<(), String> {
+    let cluster = script.cluster.clone();
+    let changes_after = |cursor: &str| format!("TENURE.CHANGES {} 1 {cursor} 65536", key_slot(b"key"));
+    let first = script.call(&changes_after("$")).await?;
+    let cursor = first.as_array().and_then(|reply| reply[0].as_text()).ok_or("no cursor came")?;
+    cluster.compute_nodes()[0].process.suspend(&cluster.world, LIFETIME);
+    sleep(LIFETIME).await;
+    let earliest = (cluster.world.wall_ms() - MARGIN.as_millis() as u64) as i64 / 1000;
+    script.call("SET key woken").await?;
+    let reply = script.call(&changes_after(cursor)).await?;
+    let second = || reply.as_array()?[2].as_array()?.last()?.as_array()?[0].as_integer();
+    match second() {
+        Some(second) if second == -1 || second >= earliest => Ok(()),
+        _ => Err(format!("a write that was sent after second {earliest} was told as {reply:?}")),
+    }
 }
 
 /// A field is seen to have expired. Then its owner dies, and every clock goes back to before its deadline.
