@@ -3,6 +3,7 @@
 
 Right: the key is new once that is acknowledged. --gateway pauses a gateway instead. --control pauses it with its clocks running.
 --shared: the pool is on three machines, of which the paused one runs a memory node too. --alone: it runs the whole pool.
+--late-clock: a memory node stalls just before the pause, and tells the time at its end.
 """
 
 import signal
@@ -17,7 +18,7 @@ from harness.network import free_address, text
 from harness.protocol import Connection
 from harness.script import main
 
-ROUNDS, KEYS = 4, [f"key:{n}" for n in range(8)]
+ROUNDS, KEYS = 10 if "--late-clock" in sys.argv else 4, [f"key:{n}" for n in range(8)]
 
 
 def case(lab, control):
@@ -43,6 +44,9 @@ def case(lab, control):
     for _ in range(ROUNDS):
         time.sleep(1.5)
         expect(kept.pipeline([("SET", key, "first") for key in KEYS]), ["OK"] * len(KEYS), "writes before the pause")
+        if "--late-clock" in sys.argv:
+            cluster.memory[2].freeze()
+            time.sleep(0.5)
         for node in paused:
             node.freeze()
         time.sleep(0.01)  # For their other threads.
@@ -53,6 +57,8 @@ def case(lab, control):
         for client in clients:
             client.close()
         kept.send([("SET", key, "new") for key in KEYS])
+        if "--late-clock" in sys.argv:
+            cluster.memory[2].signal(signal.SIGCONT)
         time.sleep(0.05)
         stood_still_ns += 0 if control else time.monotonic_ns() - stopped_at
         with skew.open("r+b") as file:

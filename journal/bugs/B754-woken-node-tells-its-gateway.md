@@ -1,0 +1,7 @@
+# B754: a woken node tells its gateway that no time has passed
+
+- **Status.** Open.
+- **Found by** asking whose clock a gateway compares its own with, after the fix of [B750](B750-woken-front-meets-new-owner.md).
+- **Shows as** B750 does, 24 times of 24, if the node that the gateway follows is on the same paused machine. The pool and the key's owner are on others.
+- **Cause, by reading.** A bulletin has the node's time, which nobody has confirmed. That has stood still with the gateway's.
+- **Script.** `woken_gateway_meets_new_owner --unused --beside`.
