@@ -281,3 +281,12 @@ It wrote none of them, and read each file's whole history since 513b6629.
 | `loads/stutters.py` | As strict. Two faults could start one node twice, which left a process that the load could neither fail nor name to its probe. Every kill and pause still happens. |
 
 The same model made one change of its own. `loads/record` takes an error for a value over the pool's limit, if segments under 32 KiB have lowered that, and then requires it. With larger segments it is unchanged.
+
+## Changes since `673f9e95`
+
+That model read these as they came.
+
+| Test | Verdict |
+|---|---|
+| The guard `time_out_taken_for_half_close` | As strict for B147, with the same timing and five judged rounds. The old form broke down if its pause of 0.12 s led to a change of owner. Such a round is now repeated, but only after a refusal and a counted change. So it no longer notices a few needless takeovers, which was never its job. |
+| The drills `given-up-writes` and `stopped-clock` | Stricter: three more scenes, after the old ones. |
