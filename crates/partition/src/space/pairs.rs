@@ -321,13 +321,24 @@ impl Space {
             return self.check_choice(partition, members).ok().map(|()| members.into());
         }
         let mut preferred = self.preferred_members(partition);
+        // C32: held room makes every member tight, but it is held for the repair.
+        let has_room = |member| {
+            let room = self.room_on(member);
+            !room.is_short() || is_repair && room.is_held && !room.is_starved
+        };
+        let is_at_hand = |member| members.contains(&member) || self.is_near(partition, member);
+        let rivals = preferred.iter().copied().filter(|&member| self.is_fit(member) && is_at_hand(member));
+        let most_free = rivals.map(|member| self.free_share(member)).fold(0.0, f32::max);
+        // Each copy needs a partner. If all members but one filled, the room on that one would be of no use.
+        let fills_first = |member| is_repair && self.free_share(member) < PLENTY.min(most_free - ROOMIER);
         // Room comes before keeping a member, or a repair would wait for a full one while others stood empty.
-        preferred.sort_by_key(|&member| {
-            (!self.is_fit(member), !self.has_room(member), !members.contains(&member))
+        preferred.sort_by_cached_key(|&member| {
+            let drawbacks = (!self.is_fit(member), !has_room(member), !is_at_hand(member));
+            (drawbacks, fills_first(member), !members.contains(&member))
         });
         // Two copies side by side are better than one, and the repair separates them if cleaning makes room. But a
         // member that only lags may have room.
-        let roomy = Vec::from_iter(preferred.iter().copied().filter(|&member| self.has_room(member)));
+        let roomy = Vec::from_iter(preferred.iter().copied().filter(|&member| has_room(member)));
         let least = pool.least_sharing(roomy.iter().copied()).filter(|_| is_repair);
         least
             .and_then(|least| self.pair_if(&roomy, |sharing| sharing <= least))

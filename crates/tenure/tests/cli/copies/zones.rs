@@ -371,3 +371,20 @@ fn where_one_zone_lacks_room_repair_makes_two_copies_and_says_so() {
     site.write(KEYS..KEYS + 200);
     site.read_without(&[2], 0..KEYS + 200);
 }
+
+/// B720: the room that is held for the repair counts as room, and no member is filled while another has plenty.
+#[test]
+fn where_one_zone_lacks_room_and_the_other_is_uneven_repair_makes_two_copies() {
+    const KEYS: usize = 4550;
+    const WHILE_AWAY: usize = 1300;
+    let mut site = Site::new(&[1; 4], 16, "--zones a,a,b,b");
+    site.write(0..KEYS - WHILE_AWAY);
+    site.await_status(SAFE);
+    site.stop(&[3]);
+    site.write(KEYS - WHILE_AWAY..KEYS);
+    site.start(3);
+    site.await_status(SAFE);
+    site.stop(&[1]);
+    assert!(succeeds(&site.line("repair --lost 1 --wait 0s")).contains("in one zone"));
+    site.read_without(&[2], 0..KEYS);
+}
