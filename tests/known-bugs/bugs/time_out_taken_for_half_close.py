@@ -3,19 +3,22 @@ its link to the other stalls. The client times out after 0.2 s, hangs up, and se
 connection. A second later the link recovers.
 
 Right: the key stays 2. --control leaves out the pause.
+
+The pause is so near a takeover's 150 ms that busy cores can make it one, or bring a move. The new SETs may then have to
+cross the stalled link, and fail. Such a round shows nothing, and another takes its place.
 """
 
 import select
 import signal
 import time
 
-from harness.checks import judge
+from harness.checks import check, judge, wait_for
 from harness.cluster import Cluster
 from harness.network import Network, free_address
-from harness.protocol import Connection
+from harness.protocol import Connection, in_doubt, refused
 from harness.script import main
 
-ROUNDS = 5
+ROUNDS, MOST_ATTEMPTS = 5, 15
 
 
 def case(lab, control):
@@ -25,9 +28,17 @@ def case(lab, control):
     cluster.settle()
     network = Network(front.any_key)
     lab.cleanup.callback(network.close)
-    undone = timed_out = 0
-    for n in range(ROUNDS):
-        far, key = cluster.keys_on(owner, ROUNDS)[n], cluster.keys_on(front, ROUNDS)[n]
+
+    def changes_of_owner():
+        return sum(map(cluster.reading, ("takeovers", "moves_in", "moves_out")))
+
+    undone = timed_out = rounds = 0
+    settled = changes_of_owner()
+    for n in range(MOST_ATTEMPTS):
+        while (changes := changes_of_owner()) != settled:
+            settled = changes
+            cluster.settle(60)
+        far, key = cluster.keys_on(owner, n + 1)[n], cluster.keys_on(front, n + 1)[n]
         with Connection(network.address) as first:
             first.call("GET", far)
             link.requests.clear()
@@ -36,14 +47,24 @@ def case(lab, control):
             first.send([("GET", far)] * 250 + [("SET", key, 1)])
             time.sleep(0.12)
             front.signal(signal.SIGCONT)
-            timed_out += not select.select([first.socket], [], [], 0.08)[0]
+            has_timed_out = not select.select([first.socket], [], [], 0.08)[0]
         with Connection(network.address) as client:
-            assert client.pipeline([("SET", key, 1), ("SET", key, 2)]) == ["OK", "OK"]
+            replies = client.pipeline([("SET", key, 1), ("SET", key, 2)])
+            if replies != ["OK", "OK"]:
+                link.release()
+                check(all(refused(it) or in_doubt(it) or it == "OK" for it in replies), f"the SETs got {replies}")
+                wait_for(lambda was=settled: changes_of_owner() != was, f"a change of owner explains {replies}", 1)
+                continue
             time.sleep(1)
             link.release()
             time.sleep(0.3)
             undone += client.call("GET", key) != b"2"
-    return judge(not undone, f"an acknowledged SET was undone after {undone} of {timed_out} time-outs")
+        timed_out, rounds = timed_out + has_timed_out, rounds + 1
+        if rounds == ROUNDS:
+            break
+    seen = judge(not undone, f"an acknowledged SET was undone after {undone} of {timed_out} time-outs")
+    check(rounds == ROUNDS, f"owners changed in {MOST_ATTEMPTS - rounds} rounds of {MOST_ATTEMPTS}")
+    return f"{seen}, and {n + 1 - rounds} rounds were repeated"
 
 
 main(case)
