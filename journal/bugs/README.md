@@ -23,7 +23,7 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B675](B675-live-nodes-are-taken-over.md) | On rented machines, live nodes are taken over | Not traced |
 | [B676](B676-relays-go-with-their-owner.md) | A hot slot loses its relays when its owner falls silent | Not fixed |
 | [B680](B680-gaps-at-full-rate.md) | Heavy writes leave gaps in the archive | Not traced |
-| [B690](B690-full-pool-stops-taking-expire.md) | A full pool can stop taking `EXPIRE` for good | Not traced |
+| [B690](B690-full-pool-stops-taking-expire.md) | A full pool can stop taking `EXPIRE` for good | Traced. No small change cures it |
 
 ## Partly fixed
 
@@ -267,6 +267,8 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B691](B691-feed-skips-bridged-states.md) | The feed skipped states that were bridged |
 | [B641](B641-dbsize-miscounts-renames.md) | `DBSIZE` was wrong while keys were renamed |
 | [B642](B642-empty-machine-cannot-be-repaired.md) | A machine of several members that came back empty could not be repaired |
+| [B720](B720-repair-stalls-beside-a-full-zone.md) | A repair stalled beside a full zone, though other members had room |
+| [B721](B721-guard-assumed-no-change-of-owner.md) | The guard of B147 assumed that no partition changes hands |
 | [B750](B750-woken-front-meets-new-owner.md) | A woken machine sent a write that was given up to an owner that never saw it fall silent |
 | [B751](B751-woken-owner-swaps-writes.md) | A woken owner ran a write that was given up behind its client's later one |
 | [B752](B752-woken-owner-misdates-writes.md) | A woken owner dated writes too early, so a rewind kept them |
@@ -288,7 +290,7 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 
 ## Leads
 
-- The store's `a_full_pool_saves_a_long_reply…` failed one run of four on busy cores, with one copy. C67's test failed three of twenty, and is ignored.
+- The store's `a_full_pool_saves_a_long_reply…` failed one run of four on busy cores, with one copy. It has since passed 392 runs of 392, with 8 or 24 at once on four cores. C67's test failed three of twenty, and is ignored.
 - Heirs that tied beside a hung seat waited 0.6 s, in the simulator.
 - With lossy links to a full pool of 32 MiB nodes, `storm seed=2 memory_faults=slow,narrow,lossy,freeze,freeze gap=0.5` had waits of 15 s, with and without bridges.
 - A refusal for being busy that is saved in a receipt would be replayed without barring anything.
