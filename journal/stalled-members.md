@@ -82,7 +82,7 @@ With bridges sabotaged (`C61.late`), p99 for one member is 21 ms.
 Two smaller changes came with it. Neither has been timed by itself.
 
 - **C67.** A read's hedge counted its wait in the worker's own queue, so a saturated pool was sent reads twice. Starting the clock at the verb is not enough, since a full window takes 40 ms to drain. So the second copy is asked only if the first has stopped answering.
-  In a flood of 200 reads over narrow links, the bytes read fell from 1.67 and 1.83 times the values' to 1.47 to 1.49, pages included. On busy cores 3 runs of 20 gave 1.6 to 2.5. That is probably [B660](bugs/B660-queued-member-lags.md), so the test is still ignored.
+  In a flood of 200 reads over narrow links, the bytes read fell from 1.67 and 1.83 times the values' to 1.47 to 1.49, pages included. On busy cores 3 runs of 20 gave 1.6 to 2.5. That was probably [B660](bugs/B660-queued-member-lags.md), and the test now runs in simulated time.
 - **The usual sync** was the slowest fifth of a member's beats. With a fifth withheld, that is a stall. It is now at most four times the quickest fifth.
 
 **Promise 3 holds.** Only writes in flight go to a third member. No stored value is read or copied.

@@ -1,8 +1,8 @@
 # B660: a memory node with a full link is taken to lag, and its reads are sent again
 
-**Open,** with [a fix that is not yet tested widely](../../experiments/lag-behind-reads.patch). No answer is wrong. It wastes the pool's bandwidth when that is the limit.
+**Fixed.** No answer was wrong. It wasted the pool's bandwidth when that was the limit.
 
-**How it shows.** C67's test of real nodes read 1.6 to 2.0 times its values' bytes in 7 runs of 36 on busy cores, against 1.5. All the excess was on the lane for requests.
+**How it showed.** C67's test of real nodes read 1.6 to 2.0 times its values' bytes in 7 runs of 36 on busy cores, against 1.5. All the excess was on the lane for requests.
 In the simulator, with no fault and links of 8 Mbit/s, a flood of 800 reads took 1.49 times the bytes that they take one at a time, and members were twice found to lag. It depends on the order of events: an earlier build took 0.93.
 
 **Cause.** A read that has waited has its members compared. The test's reply queues behind the worker's own reads, and a full window is over 128 ms on such a link. If the partner's queue is short just then, the member seems to lag.
@@ -12,8 +12,8 @@ It is avoided, and all its reads go to the other copy. That this is also what th
 
 | Bytes of the flood, over those of single reads | No fault | One member stops for 100 ms |
 |---|---|---|
-| As it is | 1.49 | 0.95 to 1.55 |
+| Before | 1.49 | 0.95 to 1.55 |
 | With the fix | **0.93** | 0.95 to 1.12 |
 | With the fix, and without C67 | 1.10 | 1.07 to 1.20 |
 
-The patch has both tests, which fail without it. Before it lands it needs the simulator's quick set and the tests of lagging members, since it changes when a member is avoided.
+**Tests.** The two in the simulator's `lone_store/floods.rs`, which replace the one of real nodes.

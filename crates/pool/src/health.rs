@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, join, select};
 use tenure_host::{Instant, hooks, latest_reading, now, sleep, sleep_until, spawn, timeout};
 use tenure_verbs::Link;
 
@@ -65,6 +65,18 @@ impl Member {
     #[inline]
     pub fn is_stalled_on(&self, link: &Link) -> bool {
         link.answered_at() < self.overdue_at.get() && link.is_owed_replies()
+    }
+
+    /// How long a reply now waits behind this worker's own reads. Zero if the member stops answering those.
+    async fn time_behind_reads(&self) -> Duration {
+        let Some(link) = self.admitted.live(Lane::Request as usize) else { return Duration::ZERO };
+        let (began, mut read) = (now(), link.read(0, STAMP_BYTES));
+        while let Some(left) = LEAST_LAG.checked_sub(link.answered_at().max(began).elapsed()) {
+            if timeout(left.max(SOONEST_HEDGE), &mut read).await.is_some() {
+                return began.elapsed();
+            }
+        }
+        Duration::ZERO
     }
 
     pub fn is_silent(&self) -> bool {
@@ -273,14 +285,17 @@ impl Pool {
     async fn is_prompt(&self, member: &Member, partner: &Member) -> bool {
         let began = now();
         let note = |member: &Member| member.slowest_sync.update(|it| it.with(began.elapsed(), now()));
-        let overtaken = async {
+        let usual = async {
             if !self.sync(partner).await {
                 pending::<()>().await;
             }
             note(partner);
-            let usual = began.elapsed().max(partner.slowest_sync.get().at(now()));
+            began.elapsed().max(partner.slowest_sync.get().at(now()))
+        };
+        let overtaken = async {
+            let (usual, queued) = join(usual, member.time_behind_reads()).await;
             // A slow disk holds up no heartbeat, so it cannot excuse silence.
-            let excused_until = began + LEAST_LAG.max(usual * LAG_FACTOR);
+            let excused_until = began + queued + LEAST_LAG.max(usual * LAG_FACTOR);
             while now() < excused_until && !member.is_silent() {
                 sleep_until(excused_until.min(now() + SECOND_CHOICE_AFTER)).await;
             }

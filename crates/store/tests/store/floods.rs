@@ -6,7 +6,7 @@ use futures_util::future::{join, join_all};
 use tenure_host::sleep;
 use tenure_store::{Outcome, Refusal, Standing};
 
-use crate::rig::{Rig, Worker, eventually, with_hash_bits, with_members, with_pool};
+use crate::rig::{Rig, Worker, eventually, with_members, with_pool};
 
 const KEYS: u32 = 4000;
 const VALUE_BYTES: usize = 4000;
@@ -66,25 +66,6 @@ fn nothing_is_read_for_clients_that_were_refused() {
         // This read is behind whatever is left of the flood.
         eventually("a read", async || owner.get(KEYS - 1).await.is_ok()).await;
         assert!(bytes_read(&owner) < before + FLOOD_BYTES * 2 / 3);
-    });
-}
-
-#[test]
-#[ignore = "needs idle cores: on busy ones it read more in 3 runs of 20"]
-fn a_read_that_waits_its_turn_is_not_sent_to_both_copies() {
-    with_hash_bits(32, &[1500; 3], 4, async |mut rig| {
-        let owner = owner_of_a_slow_pool(&mut rig).await;
-        let is_quiet = async || {
-            let before = bytes_read(&owner);
-            sleep(Duration::from_millis(300)).await;
-            bytes_read(&owner) - before < 8 * VALUE_BYTES as u64
-        };
-        eventually("the check of the restarted copies", is_quiet).await;
-        let (before, keys) = (bytes_read(&owner), KEYS / 20);
-        assert!(join_all((0..keys).map(|key| owner.get(key))).await.iter().all(Result::is_ok));
-        let copies_read = (bytes_read(&owner) - before) as f32 / (keys as usize * VALUE_BYTES) as f32;
-        // Index pages add nearly half.
-        assert!(copies_read < 1.6, "{copies_read}");
     });
 }
 

@@ -1,5 +1,6 @@
 //! One store with no node around it, for counting what it sends to the pool.
 
+mod floods;
 mod frames;
 
 use std::cell::Cell;
@@ -56,6 +57,7 @@ impl Operation for Request {
 }
 
 struct Rig {
+    cluster: Rc<Cluster>,
     pool: Pool,
     store: Store<Request>,
 }
@@ -95,7 +97,7 @@ fn with_store<T: 'static>(shape: Shape, test: impl AsyncFnOnce(Rig) -> T + 'stat
         let cache_policy = Policy::Fixed { pages: 0.0, shortcuts: 1.0 };
         let store = Store::new(pool.clone(), leases, Options { cache_policy, ..Options::default() });
         try_join_all((0..PARTITIONS).map(|partition| store.take_over(partition, u32::MAX))).await.unwrap();
-        reported.set(Some(test(Rig { pool, store }).await));
+        reported.set(Some(test(Rig { cluster, pool, store }).await));
     });
     played.unwrap();
     outcome.take().expect("the test has ended")
