@@ -195,6 +195,11 @@ impl Membership {
             .map_or(FIRST_ROOM, |report| report.room)
     }
 
+    /// Whether the worker has been heard lately, whatever grace it asks for. The first beats that a planner sees may be old ones.
+    pub fn is_beating(&self, cell: CellId) -> bool {
+        self.entries.get(&cell).is_some_and(|it| it.heard_at >= IDLE_BEAT && self.time - it.heard_at < DEAD)
+    }
+
     /// Whether the worker lives, and says that it reaches the seats of all that it owns.
     pub fn reaches_its_seats(&self, cell: CellId) -> bool {
         let entry = self.entries.get(&cell).filter(|entry| entry.worker.is_alive());

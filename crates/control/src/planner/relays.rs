@@ -113,6 +113,7 @@ impl HotSlots {
         reports: impl Iterator<Item = (CellId, &'a Report)> + Clone,
         workers: &Workers,
         owner: impl Fn(u16) -> Option<CellId>,
+        is_beating: impl Fn(CellId) -> bool,
         now: Instant,
     ) {
         let relayed_loads = self.sample_relayed_loads(reports.clone(), &owner);
@@ -142,6 +143,7 @@ impl HotSlots {
         }
 
         self.slots.retain(|&slot, hot| {
+            let is_silent = !owner(slot).is_some_and(&is_beating);
             let owner = owner_of(slot);
             let is_strained = provoked.is_some_and(|provoked| provoked.0 == slot)
                 || reports.clone().any(|(_, it)| Some(&it.identity) == owner && it.effort.is_overrun());
@@ -153,7 +155,12 @@ impl HotSlots {
                 let cut_off = reports
                     .clone()
                     .filter(|(_, it)| owner.is_some_and(|owner| it.reach.may_miss(owner.process)));
-                hot.choose(owner, &cut_off.map(|(_, it)| it.identity.process).collect(), &mut candidates);
+                let mut cut_off = BTreeSet::from_iter(cut_off.map(|(_, it)| it.identity.process));
+                // M46: nobody reaches a silent owner, and its heir will need the same relays.
+                for relay in hot.relays.iter().filter(|_| is_silent).filter_map(|node| candidates.get(node)) {
+                    cut_off.remove(&relay.identity.process);
+                }
+                hot.choose(owner, &cut_off, &mut candidates);
             } else {
                 hot.relays.clear();
             }
@@ -355,6 +362,7 @@ mod tests {
             reports.iter().map(|(&cell, report)| (cell, report)),
             &workers,
             |slot| Some((slot != SLOT).into()),
+            |_| true,
             now,
         );
         hot.relays().get(&SLOT).into_iter().flatten().map(|node| node.0).collect()

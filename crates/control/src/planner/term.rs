@@ -304,7 +304,8 @@ impl Term {
         let owner = |slot| self.assignments.owner(layout.partition_of(slot));
         let owns = self.assignments.owners(layout.cells);
         let may_relay = |&(cell, _): &(CellId, _)| self.fleet.bin(cell).is_some() || owns[cell as usize];
-        self.hot_slots.revise(membership.reports().filter(may_relay), workers, owner, now());
+        let is_beating = |cell| membership.is_beating(cell);
+        self.hot_slots.revise(membership.reports().filter(may_relay), workers, owner, is_beating, now());
         for (slot, rate) in self.hot_slots.rates() {
             self.assignments.raise_load(layout.partition_of(slot), rate);
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tenure_host::{now, sleep};
 
-use fleet::{HOT_SLOT, LOOK, PARTITIONS, Statuses, is_whole, node, with_fleet};
+use fleet::{Fleet, HOT_SLOT, LOOK, PARTITIONS, Statuses, is_whole, node, with_fleet};
 
 #[test]
 fn a_fleet_grows_and_shrinks_by_handover() {
@@ -215,5 +215,59 @@ fn a_relay_that_is_cut_from_the_owner_is_none_until_it_reaches_it_again() {
         }
         fleet.tell(relay, |_, shelf| shelf.out_of_reach.borrow_mut().clear());
         fleet.until("it to be a relay again", is_relay).await;
+    });
+}
+
+/// Starts a hot slot in a fleet of eight, and returns its owner once all the others relay it.
+async fn heat_a_slot(fleet: &Fleet) -> usize {
+    let statuses = fleet.until_balanced().await;
+    let owner = (0..8).find(|it| statuses[it].held.contains(&0)).unwrap();
+    fleet.loads.borrow_mut().insert(0, [10_000, 0]);
+    fleet.hold_back(owner);
+    for number in 0..8 {
+        fleet.tell(number, |_, shelf| *shelf.slot_requests.borrow_mut() = vec![(HOT_SLOT, 10_000)]);
+    }
+    let statuses = fleet.until("seven relays", |all| all.values().all(|it| it.relays.len() == 7)).await;
+    assert!(statuses[&owner].held.contains(&0));
+    owner
+}
+
+/// M46: as when a zone is lost, the planner goes too, and takeovers are slow.
+#[test]
+fn relays_outlast_an_owner_that_falls_silent() {
+    with_fleet(2, 3, 8, async |fleet| {
+        let lost = [heat_a_slot(fleet).await, fleet.planner().await];
+        let survivors = Vec::from_iter((0..8).filter(|number| !lost.contains(number)));
+        for &number in &survivors {
+            fleet.tell(number, |_, shelf| shelf.inherits_from.set(now() + Duration::from_secs(3)));
+        }
+        // So it asks for grace, and is still listed as alive when its relays miss it.
+        fleet.process(lost[0]).freeze(&fleet.cluster.world, Duration::from_millis(450));
+        sleep(Duration::from_millis(700)).await;
+        for &number in &survivors {
+            fleet.tell(number, move |_, shelf| shelf.out_of_reach.borrow_mut().extend(lost.map(node)));
+        }
+        fleet.crash(lost);
+        for _ in 0..250 {
+            sleep(LOOK).await;
+            let all = fleet.statuses();
+            let has_a_part = |it: &usize| all[it].relays.contains(it) || all[it].held.contains(&0);
+            assert!(survivors.iter().all(has_a_part), "{all:?}");
+        }
+        assert!(is_whole(fleet.statuses().values()));
+    });
+}
+
+/// Its clients may still reach it, and would wait at the relays for ever.
+#[test]
+fn an_owner_that_beats_loses_its_relays_even_if_none_reaches_it() {
+    with_fleet(2, 3, 8, async |fleet| {
+        let (owner, began) = (heat_a_slot(fleet).await, now());
+        for number in (0..8).filter(|&number| number != owner) {
+            fleet.tell(number, move |_, shelf| _ = shelf.out_of_reach.borrow_mut().insert(node(owner)));
+        }
+        let all = fleet.until("no relays", |all| all.values().all(|it| it.relays.is_empty())).await;
+        assert!(all[&owner].held.contains(&0), "{all:?}");
+        assert!(began.elapsed() < Duration::from_millis(2500), "{:?}", began.elapsed());
     });
 }

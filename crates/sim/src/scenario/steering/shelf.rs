@@ -28,6 +28,8 @@ pub struct Shelf {
     pub out_of_reach: Rc<RefCell<BTreeSet<NodeId>>>,
     /// It offers to take nothing before then.
     pub receives_from: Rc<Cell<Instant>>,
+    /// It takes nothing over before then.
+    pub inherits_from: Rc<Cell<Instant>>,
     /// It takes these for its own whatever it is told, like an owner that has not learnt of its heir.
     pub leftovers: Rc<RefCell<BTreeSet<u16>>>,
 }
@@ -41,6 +43,7 @@ impl Shelf {
             slot_requests: Rc::default(),
             out_of_reach: Rc::default(),
             receives_from: Rc::default(),
+            inherits_from: Rc::default(),
             leftovers: Rc::default(),
         }
     }
@@ -97,6 +100,7 @@ impl Holder for Shelf {
     }
 
     async fn take_over(&self, id: u16, seen_epoch: u32) -> Result<(), Error> {
+        sleep_until(self.inherits_from.get()).await;
         let partition = self.site.take_over(id, seen_epoch).await?;
         self.held.borrow_mut().insert(id, (partition, now()));
         Ok(())
