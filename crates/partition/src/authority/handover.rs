@@ -201,7 +201,8 @@ impl Offering {
                 let is_last_look = last_look_at.is_some_and(|at| now() >= at);
                 let sighting = Sighting::read(pool, id, member, &lease.link().await?).await?;
                 // Only the giver can have written this bid, and only trusted seats count.
-                if sighting.seat.promise == promise && sighting.is_trusted() {
+                let takes_the_ring = hooks::sabotaged("C71") && stopped.rung_at.get().is_some();
+                if (sighting.seat.promise == promise || takes_the_ring) && sighting.is_trusted() {
                     given_at.update(|first| first.or(Some(now())));
                     return Ok(Held { sighting, lease });
                 }
@@ -288,6 +289,9 @@ impl Partition {
             let offer = decode_offer(&read_offer(&self.segments().pool, self.id, lease).await.ok()?, self.id);
             if let Some(offer) = offer.filter(is_for_next) {
                 return Some(offer);
+            }
+            if hooks::sabotaged("C71.lost") {
+                timeout(deadline - now(), self.bell.has_rung()).await?;
             }
             let period = self.bell.rung_at.get().map_or(SLOWEST_POLL, stretch);
             select(pin!(rung), pin!(next_beat(OFFER_POLL, period))).await;

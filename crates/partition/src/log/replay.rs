@@ -169,6 +169,9 @@ impl Replay {
         );
         self.chain.links.extend(later.chain.links);
         self.listings.extend(later.listings.iter().map(|&(slot, it)| (slot.wrapping_add(shift), it)));
+        if hooks::sabotaged("C72") {
+            self.listings.rotate_left(earlier);
+        }
         let shifted = |Boundary { slot, offset, listings }| Boundary {
             slot: slot.wrapping_add(shift),
             offset,

@@ -390,7 +390,9 @@ impl Recipe {
             _ if ["C61", "C62", "C63", "C65", "C66"].iter().any(|family| rule.starts_with(family)) => {
                 Recipe::Drill(Drill::Bridges)
             }
-            _ if rule.starts_with("C70") => Recipe::Drill(Drill::Briefings),
+            _ if ["C70", "C71", "C72"].iter().any(|family| rule.starts_with(family)) => {
+                Recipe::Drill(Drill::Briefings)
+            }
             "C73" => Recipe::Drill(Drill::HalfABatch),
             "M3.root" => Recipe::Drill(Drill::LastRoot),
             "C5.giver" | "M3.unread" | "M12" => Recipe::Drill(Drill::TalkativeGiver),
