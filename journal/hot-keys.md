@@ -190,6 +190,16 @@ It reproduces the failures. The figures are of the 6 s that begin 4 s after the 
 Every row but the first also has as many relays as it can, and the new test for crowding, which were not tried alone. Only the window's gain shows in every seed: four seeds cannot rank the others.
 Most seeds also moved many partitions, and in the one that we traced that was for want of capacity, on nodes that were 20% busy. A partition that comes back closes connections, and we think that the longest waits are those.
 
+**Those moves came of the relays' loads,** which the balancer took from about three samples. In each burst after a stall, some relay seemed to have twice its share and shed all its partitions but one, and in the next stall it was given others.
+The margin for noise knows only partitions' loads. Relays' loads are now means of 2 s too. These are eight seeds of that evening with a peak of 3 s, on one build with a switch. About 15 moves a seed are needed, to clear the owner.
+
+| A relay's load | Moves in the first 4 s | In the next 3 s | Each seed's longest wait, s |
+|---|---|---|---|
+| By about three samples | 923 | 979 | 0.8, 0.8, 1.0, 1.2, 2.9, 3.4, 4.2, 4.9 |
+| By a mean of 2 s | 556 | 201 | 0.6, 1.0, 1.2, 1.3, 1.8, 1.8, 3.2, 4.7 |
+
+So the moves fell by 60%, and the waits show no clear gain. In one seed that we traced, the long waits began before any such move.
+
 **The mean made the onset late,** with a p99 of 0.7 to 1.8 s in the first 4 s, against 0.5 to 0.8. A flare's first sample holds only part of it, and the next was then too few times the mean. Now both are set against the mean from before: 0.4 to 1.2 s.
 
 **Doubts are what is left.** With S22 switched off, an earlier build's p99 was 0.35 and 0.39 s against 0.45 and 1.2, and under half as many requests took over 100 ms.

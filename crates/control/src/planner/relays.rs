@@ -9,7 +9,7 @@ use std::time::Duration;
 use tenure_host::{Instant, hooks};
 
 use super::candidates::{Candidate, Candidates, Records};
-use super::demand::{Demand, Demands, WARMING};
+use super::demand::{Demand, Demands, Mean, WARMING};
 use super::shedding::{Burden, Shedding};
 use crate::board::report::{LEAST_HOT_RATE, Limit, Report};
 use crate::plan::{Relays, Workers};
@@ -29,9 +29,6 @@ const RETURN: f64 = 1.1;
 /// It has cooled when it has stayed under this fraction of a hot slot's rate for [`COOLING`].
 const COOL: f64 = 0.5;
 const COOLING: Duration = Duration::from_secs(2);
-/// The weight of the newest sample in a relay's load. Samples are noisy, and a backlog after a takeover
-/// multiplies one, so a sample counts for at most twice the mean.
-const SMOOTHING: f64 = 0.3;
 const SMALL_FLEET: usize = 3;
 /// A slot has this many if it can. Fewer would each bear more, and every change of their number sends clients elsewhere.
 const MOST_RELAYS: usize = 16;
@@ -56,7 +53,7 @@ pub struct HotSlots {
     slots: BTreeMap<u16, HotSlot>,
     demands: Demands,
     records: Records,
-    relayed_loads: BTreeMap<CellId, f64>,
+    relayed_loads: BTreeMap<CellId, Mean>,
 }
 
 impl HotSlots {
@@ -80,16 +77,18 @@ impl HotSlots {
     }
 
     /// The requests a second that each worker takes for hot slots that it does not own.
-    pub fn relayed_loads(&self) -> &BTreeMap<CellId, f64> {
-        &self.relayed_loads
+    pub fn relayed_loads(&self) -> BTreeMap<CellId, f64> {
+        self.relayed_loads.iter().map(|(&cell, mean)| (cell, mean.value)).collect()
     }
 
-    fn smooth_relayed_loads(&mut self, mut latest: BTreeMap<CellId, f64>) {
-        for (cell, load) in &mut latest {
-            let mean = self.relayed_loads.get(cell).copied().unwrap_or(0.0);
-            *load = mean + SMOOTHING * (load.min((2.0 * mean).max(LEAST_HOT_RATE)) - mean);
+    /// M40: else a relay would shed all its partitions in each burst that follows a stall, and be given others in the next stall.
+    /// A backlog after a takeover multiplies a sample, so one counts for at most twice the mean.
+    fn smooth_relayed_loads(&mut self, latest: BTreeMap<CellId, f64>, now: Instant) {
+        self.relayed_loads.retain(|cell, _| latest.contains_key(cell));
+        for (cell, load) in latest {
+            let mean = self.relayed_loads.entry(cell).or_default();
+            mean.note(load.min((2.0 * mean.value).max(LEAST_HOT_RATE)), now);
         }
-        self.relayed_loads = latest;
     }
 
     fn sample_relayed_loads<'a>(
@@ -118,7 +117,7 @@ impl HotSlots {
     ) {
         let relayed_loads = self.sample_relayed_loads(reports.clone(), &owner);
         let relayed: f64 = relayed_loads.values().sum();
-        self.smooth_relayed_loads(relayed_loads);
+        self.smooth_relayed_loads(relayed_loads, now);
         let possible = possible_relays(reports.clone(), workers);
         let mut candidates = self.records.review(&possible, now);
         self.demands.note(reports.clone().map(|(_, report)| report), now);
@@ -478,13 +477,18 @@ mod tests {
 
     #[test]
     fn a_relays_load_follows_its_clients_but_not_a_backlog() {
-        let mut hot = none();
+        let (mut hot, mut now) = (none(), Instant(0));
         let mut load_after = |samples: &[f64]| {
-            samples.iter().for_each(|&sample| hot.smooth_relayed_loads([(1, sample)].into()));
+            for &sample in samples {
+                now = now + Duration::from_millis(200);
+                hot.smooth_relayed_loads([(1, sample)].into(), now);
+            }
             hot.relayed_loads()[&1]
         };
         assert!(load_after(&[50_000.0; 12]) > 48_000.0);
         assert!(load_after(&[600_000.0]) < 66_000.0);
+        let usual = load_after(&[4000.0; 100]);
+        assert!(load_after(&[0.0; 2]) > 0.75 * usual && load_after(&[8000.0; 2]) < 1.25 * usual);
     }
 
     #[test]

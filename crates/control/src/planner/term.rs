@@ -309,7 +309,7 @@ impl Term {
         for (slot, rate) in self.hot_slots.rates() {
             self.assignments.raise_load(layout.partition_of(slot), rate);
         }
-        self.assignments.balance(&self.fleet, self.hot_slots.relayed_loads(), now());
+        self.assignments.balance(&self.fleet, &self.hot_slots.relayed_loads(), now());
     }
 }
 
