@@ -107,7 +107,7 @@ impl<H: Holder> ControlLoop<H> {
         shared.with_watch(|watch| watch.handle_tick(due));
 
         let period = self.period();
-        let grace = 2 * period.saturating_sub(BEAT) + self.lateness.at(now());
+        let grace = 2 * period.saturating_sub(BEAT) + self.lateness.at(now()).max(self.rounds.grace());
         shared.heartbeat.begin_beat(grace, self.meter.is_busy(), self.marks());
         shared.heartbeat.report.borrow_mut().lacks_seats = self.lacks_seats();
         shared.heartbeat.report.borrow_mut().lateness_ms =

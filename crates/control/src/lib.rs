@@ -20,6 +20,7 @@ mod corrections;
 #[cfg(test)]
 mod elections;
 mod follower;
+mod hold_ups;
 mod holder;
 mod inspect;
 mod intake;

@@ -4,13 +4,16 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
+use futures_util::TryFutureExt;
 use futures_util::future::{try_join, try_join_all};
 use tenure_host::{now, sleep, spawn, timeout};
 use tenure_partition::read_seats;
 use tenure_pool::{Lane, Lease, Leases, MemberId, PoolError};
 
 use crate::board;
+use crate::hold_ups::HoldUps;
 use crate::shared::Shared;
 use crate::slow_members::SlowMembers;
 use crate::succession::Watch;
@@ -29,14 +32,15 @@ pub struct Rounds {
     /// The members whose last round was refused at once, or reset.
     refusing: RefCell<BTreeSet<MemberId>>,
     slow_members: RefCell<SlowMembers>,
+    hold_ups: RefCell<HoldUps>,
     /// Held so that a takeover need not claim one first. `None` while it is being claimed.
     ready: RefCell<BTreeMap<MemberId, Option<Rc<Lease>>>>,
 }
 
 impl Rounds {
     pub fn new(shared: Rc<Shared>, leases: Leases) -> Rc<Rounds> {
-        let (beating, reading, refusing, slow_members, ready) = Default::default();
-        Rc::new(Rounds { shared, leases, beating, reading, refusing, slow_members, ready })
+        let (beating, reading, refusing, slow_members, hold_ups, ready) = Default::default();
+        Rc::new(Rounds { shared, leases, beating, reading, refusing, slow_members, hold_ups, ready })
     }
 
     pub fn is_beating_on(&self, member: MemberId) -> bool {
@@ -77,9 +81,12 @@ impl Rounds {
         let (shared, pool) = (&self.shared, &self.shared.pool);
         let read = async |cell| Ok((cell, board::read_beat(pool, member, cell).await?));
         let (wards, began) = (shared.with_watch(|watch| watch.wards(member)), now());
-        let (has_landed, beats) =
-            try_join(shared.heartbeat.beat_on(member), try_join_all(wards.into_iter().map(read))).await?;
+        let reads = try_join_all(wards.into_iter().map(read)).map_ok(|beats| (beats, began.elapsed()));
+        let (has_landed, (beats, read_in)) = try_join(shared.heartbeat.beat_on(member), reads).await?;
         if has_landed {
+            if !beats.is_empty() {
+                self.hold_ups.borrow_mut().note_read(member, read_in, now());
+            }
             shared.round_trip.update(|least| (least + least / FORGETTING).min(began.elapsed()));
             self.slow_members.borrow_mut().note_beat(member, began.elapsed(), now());
             shared.with_watch(|watch| watch.handle_round(member, beats, now()));
@@ -90,6 +97,11 @@ impl Rounds {
             self.ready.borrow_mut().remove(&member);
         }
         Ok(())
+    }
+
+    /// M47: what this worker's beats should ask for, on account of its network.
+    pub fn grace(&self) -> Duration {
+        self.hold_ups.borrow_mut().grace(now())
     }
 
     /// Tells the pool, and the next report, what the beats have shown of the members.

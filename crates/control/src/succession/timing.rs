@@ -10,6 +10,8 @@ pub const IDLE_BEAT: Duration = Duration::from_millis(240);
 pub const HASTE: Duration = Duration::from_millis(5);
 /// The wait for any other owner. Four beats, which leaves 50 ms of the 250 for the takeover itself.
 pub const SILENCE: Duration = Duration::from_millis(150);
+/// M47: the most that an owner adds to that because its packets have been held up. A frozen one is then still replaced within 1 s.
+pub const MOST_FOR_HOLD_UPS: Duration = Duration::from_millis(300);
 /// A memory node that owes an answer for this long is out of reach. TCP has by then sent the verb twice more.
 pub const OUT_OF_REACH: Duration = Duration::from_millis(750);
 /// The most that lateness adds to a wait, and the longest that anything unconfirmed is believed. It leaves a client

@@ -271,3 +271,36 @@ fn an_owner_that_beats_loses_its_relays_even_if_none_reaches_it() {
         assert!(began.elapsed() < Duration::from_millis(2500), "{:?}", began.elapsed());
     });
 }
+
+/// How long the others take to replace a frozen worker.
+async fn time_to_replace(fleet: &Fleet, frozen: usize) -> Duration {
+    let (began, lost) = (now(), fleet.statuses().remove(&frozen).unwrap().held);
+    fleet.process(frozen).freeze(&fleet.cluster.world, Duration::from_secs(1000));
+    let has_heir =
+        |all: &Statuses, id| all.iter().any(|(&number, it)| number != frozen && it.held.contains(id));
+    fleet.until("the takeovers", |all| lost.iter().all(|id| has_heir(all, id))).await;
+    began.elapsed()
+}
+
+/// M47. Its heirs' networks are quiet throughout.
+#[test]
+fn an_owner_whose_packets_are_often_held_up_keeps_its_partitions_until_it_freezes() {
+    with_fleet(2, 3, 6, async |fleet| {
+        let (network, planner) = (&fleet.cluster.world.network, fleet.planner().await);
+        let (ailing, sound) = ((planner + 1) % 6, (planner + 2) % 6);
+        network.is_steady.set(true);
+        fleet.loads.borrow_mut().extend((0..PARTITIONS).map(|id| (id, [100, 0])));
+        sleep(Duration::from_secs(5)).await;
+        let takeovers = || fleet.statuses().values().map(|it| it.stats.takeovers).sum::<u64>();
+        let (before, machine) = (takeovers(), fleet.process(ailing).machine);
+        for span in [80, 140, 200, 250, 250].map(Duration::from_millis) {
+            network.move_away(machine, span);
+            sleep(Duration::from_millis(50)).await;
+            network.move_away(machine, Duration::ZERO);
+            sleep(Duration::from_secs(3)).await;
+            assert_eq!(takeovers(), before, "after a hold-up of {span:?}");
+        }
+        let times = [time_to_replace(fleet, sound).await, time_to_replace(fleet, ailing).await];
+        assert!(times[0] < Duration::from_millis(300) && times[1] < Duration::from_millis(700), "{times:?}");
+    });
+}
