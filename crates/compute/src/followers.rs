@@ -10,11 +10,12 @@ use futures_util::future::{Either, select};
 use tenure_control::Control;
 use tenure_front::Front;
 use tenure_host::{Stream, TimeSlice, sleep, timeout};
-use tenure_orders::bulletin::{self, Bulletin, Changes, Inquiry};
+use tenure_orders::bulletin::{self, Bulletin, CLOCK_PATIENCE, Changes, Inquiry};
 use tenure_orders::link::{Reader, SILENCE_PATIENCE};
 use tenure_orders::wire::Malformed;
 use tenure_orders::{Failure, Routes};
 use tenure_pool::Pool;
+use tenure_store::Clock;
 
 /// Between two bulletins to one follower. It bounds what that can cost.
 const LEAST_GAP: Duration = Duration::from_millis(1);
@@ -43,7 +44,7 @@ impl Followers {
         front: &Front,
         control: &Control,
         pool: &Pool,
-        time_ms: impl Fn() -> u64,
+        clock: &Clock,
         stream: &Stream,
     ) -> Result<Infallible, Failure> {
         let (mut reader, mut told, layout) =
@@ -52,18 +53,22 @@ impl Followers {
         // Nothing may follow the handshake unasked.
         let mut inquiry = Some(read_inquiry(&mut reader).await?);
         loop {
+            // S293: this node may have stood still with the gateway.
+            if matches!(inquiry, Some((_, true))) {
+                _ = clock.confirmed_time(CLOCK_PATIENCE).await;
+            }
             if self.time_slice.is_over() {
                 self.time_slice.next().await;
             }
             check_fitness(front, control)?;
-            let doubted = inquiry.iter().flat_map(|inquiry| &inquiry.doubted);
+            let doubted = inquiry.iter().flat_map(|(inquiry, _)| &inquiry.doubted);
             doubted
                 .filter(|&&partition| partition < layout.partitions)
                 .for_each(|&partition| control.doubt(partition));
             let before = std::mem::replace(&mut told, front.routes());
             let bytes = self.with_changes([before, told.clone()], |changes| {
                 let (max_value_bytes, time_ms) =
-                    (front.config.max_value_bytes as u32, inquiry.take().map(|_| time_ms()));
+                    (front.config.max_value_bytes as u32, inquiry.take().map(|_| clock.time().latest_ms));
                 bulletin::encode(&(Bulletin { layout, max_value_bytes, time_ms, changes }, pool.generation()))
             });
             timeout(SILENCE_PATIENCE, stream.write_all(&bytes)).await.ok_or(Failure::NotReading)??;
@@ -86,9 +91,9 @@ impl Followers {
     }
 }
 
-async fn read_inquiry(reader: &mut Reader<'_, impl Fn()>) -> Result<Inquiry, Failure> {
+async fn read_inquiry(reader: &mut Reader<'_, impl Fn()>) -> Result<(Inquiry, bool), Failure> {
     if reader.head().await?.bytes > Inquiry::MOST_BYTES {
         return Err(Malformed.into());
     }
-    Ok(bulletin::decode(&reader.body().await?)?)
+    Ok(bulletin::decode_inquiry(&reader.body().await?)?)
 }

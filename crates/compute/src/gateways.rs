@@ -52,9 +52,9 @@ impl Gateways {
             (Err(failure), _) => handshake::refuse(stream, failure).await,
             (Ok(version), Purpose::Orders) => self.owner.serve(stream, Trust::Gateway, version).await,
             (Ok(_), Purpose::Bulletins) => {
-                let time_ms = || self.owner.store.clock().time().latest_ms;
+                let clock = self.owner.store.clock();
                 let Err(failure) =
-                    self.followers.serve(&front, &self.control, &self.pool, time_ms, stream).await;
+                    self.followers.serve(&front, &self.control, &self.pool, clock, stream).await;
                 tracing::debug!("a gateway no longer follows this node: {failure}");
             }
         }

@@ -109,7 +109,7 @@ impl Follower {
             self.asked.set(Some((asked_at, news.wanted.get())));
             let inquiry = news.take_doubts();
             self.has_doubted.update(|has_doubted| has_doubted || !inquiry.doubted.is_empty());
-            stream.write_all(&bulletin::encode(&inquiry)).await?;
+            stream.write_all(&bulletin::encode(&(inquiry, news.wants_time()))).await?;
             let answer = news.activity.until(|| self.asked.get().is_none());
             timeout(self.patience.get(), answer).await.ok_or(Failure::Silent)?;
             self.failures.set(0);

@@ -2,6 +2,8 @@
 //!
 //! Each message is its length as a `u32`, and then its fields in `postcard`'s format.
 
+use std::time::Duration;
+
 use bytes::BufMut;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -9,6 +11,9 @@ use tenure_resp::SLOT_COUNT;
 
 use crate::wire::Malformed;
 use crate::{Layout, Node, NodeId, PartitionId, Placement, Route, Routes};
+
+/// S293: how long a node tries to confirm the time for a gateway. A front that checks its clock believes no later answer.
+pub const CLOCK_PATIENCE: Duration = Duration::from_millis(100);
 
 /// From the gateway. It sends no other until this one has been answered.
 #[derive(Serialize, Deserialize)]
@@ -108,10 +113,21 @@ pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Malformed> {
     postcard::from_bytes(body).map_err(|_| Malformed)
 }
 
+/// S293: an inquiry is followed by whether it wants the time confirmed, which earlier releases neither send nor read.
+pub fn decode_inquiry(body: &[u8]) -> Result<(Inquiry, bool), Malformed> {
+    decode_with_sequel(body)
+}
+
 /// S83: a bulletin is followed by the pool's generation, which earlier releases neither send nor read.
 pub fn decode_with_generation(body: &[u8]) -> Result<(Bulletin, u32), Malformed> {
-    let (bulletin, rest) = postcard::take_from_bytes(body).map_err(|_| Malformed)?;
-    Ok((bulletin, if rest.is_empty() { 0 } else { decode(rest)? }))
+    decode_with_sequel(body)
+}
+
+fn decode_with_sequel<T: DeserializeOwned, S: DeserializeOwned + Default>(
+    body: &[u8],
+) -> Result<(T, S), Malformed> {
+    let (message, rest) = postcard::take_from_bytes(body).map_err(|_| Malformed)?;
+    Ok((message, if rest.is_empty() { S::default() } else { decode(rest)? }))
 }
 
 #[cfg(test)]

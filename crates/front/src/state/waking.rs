@@ -3,9 +3,9 @@
 use std::cell::Cell;
 
 use tenure_host::{Instant, Signal, now};
+use tenure_orders::bulletin::CLOCK_PATIENCE;
 
 use super::Front;
-use crate::client::HALF_CLOSE;
 
 #[derive(Default)]
 pub struct Waking {
@@ -46,7 +46,9 @@ impl Front {
 
     /// S291: looks for such a pause now. Without an answer there may have been one.
     pub(crate) async fn check_clock(&self) {
-        if self.backend.confirmed_time_us(HALF_CLOSE).await.is_err() {
+        let began = now();
+        if self.backend.confirmed_time_us(CLOCK_PATIENCE).await.is_err() || began.elapsed() >= CLOCK_PATIENCE
+        {
             self.clients.pauses.doubt_clock();
         }
         self.note_uncounted_pause();

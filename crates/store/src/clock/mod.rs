@@ -316,8 +316,26 @@ impl Clock {
         reading.flatten().is_some_and(|reading| polled.followed_by(reading.span).is_some())
     }
 
-    /// Once the clocks that it has heard agree, it waits only `straggling` for the rest. False if nobody answered.
+    /// False if nobody answered.
     async fn poll(&self, straggling: Duration) -> bool {
+        let mut began = now();
+        let (mut readings, mut is_enough) = self.read_clocks(straggling).await;
+        // S294: a pause may have come between two of those readings. It cannot come between two of the next.
+        if self.paused_after(&readings).is_none() && self.leaps(&readings).iter().any(Option::is_some) {
+            began = now();
+            (readings, is_enough) = self.read_clocks(straggling).await;
+        }
+        let is_answered = !readings.is_empty();
+        // An older poll may have been answered before a pause.
+        if is_answered && self.polled_at.get() <= Some(began) {
+            self.polled_at.set(Some(began));
+            self.adopt(readings, is_enough);
+        }
+        is_answered
+    }
+
+    /// Once the clocks that it has heard agree, it waits only `straggling` for the rest. Also says if they are enough to vote.
+    async fn read_clocks(&self, straggling: Duration) -> (Vec<Reading>, bool) {
         let (began, members) = (now(), self.time_sources.borrow_mut().choose(&self.pool));
         let mut answers: FuturesUnordered<_> =
             members.into_iter().map(|member| time_sources::read(&self.pool, member)).collect();
@@ -332,34 +350,41 @@ impl Clock {
                 end = end.min(now() + straggling);
             }
         }
-        let is_answered = !readings.is_empty();
-        // An older poll may have been answered before a pause.
-        if is_answered && self.polled_at.get() <= Some(began) {
-            self.polled_at.set(Some(began));
-            self.adopt(readings, is_enough);
-        }
-        is_answered
+        (readings, is_enough)
+    }
+
+    /// For each clock that could show a pause: when it was last read, if it has leapt since.
+    fn leaps(&self, readings: &[Reading]) -> Vec<Option<Instant>> {
+        // A memory node on this machine stands still with it.
+        let is_all_here = readings.iter().all(|reading| reading.machine == machine());
+        let earlier = self.readings.borrow();
+        let leap = |reading: &Reading| {
+            let previous = earlier.iter().find(|previous| previous.member == reading.member)?.span;
+            let most_ms = previous.aged(reading.span.at).most_ms.saturating_add(EARLINESS_MS);
+            Some((reading.span.least_ms > most_ms).then_some(previous.at))
+        };
+        readings
+            .iter()
+            .filter(|reading| is_all_here || reading.machine != machine())
+            .filter_map(leap)
+            .collect()
+    }
+
+    /// One clock that leaps alone has been set.
+    fn paused_after(&self, readings: &[Reading]) -> Option<Instant> {
+        self.leaps(readings).into_iter().min().flatten()
     }
 
     /// With too few readings the last verdict stays, and goes on limiting this machine's wall clock.
     fn adopt(&self, mut readings: Vec<Reading>, is_enough: bool) {
-        let (mut leapt_after, mut has_kept_pace) = (None, false);
-        // A memory node on this machine stands still with it.
-        let is_all_here = readings.iter().all(|reading| reading.machine == machine());
+        let paused_after = self.paused_after(&readings);
         for reading in &mut readings {
             let previous = self.readings.borrow();
             let previous = previous.iter().find(|previous| previous.member == reading.member);
-            if let Some(previous) = previous.filter(|_| is_all_here || reading.machine != machine()) {
-                has_kept_pace |= reading.span.least_ms
-                    <= previous.span.aged(reading.span.at).most_ms.saturating_add(EARLINESS_MS);
-                leapt_after = Some(previous.span.at);
-            }
             // A slow answer says little, and must not replace what a quick one said.
             let narrowed = previous.and_then(|previous| previous.span.followed_by(reading.span));
             reading.span = narrowed.unwrap_or(reading.span);
         }
-        // One clock that leaps alone has been set.
-        let paused_after = leapt_after.filter(|_| !has_kept_pace);
         self.stood_still_after.update(|known| known.or(paused_after));
         let last_right_ms =
             paused_after.map(|at| self.time().earliest_ms.saturating_sub(at.elapsed().as_millis() as u64));
