@@ -272,6 +272,8 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B750](B750-woken-front-meets-new-owner.md) | A woken machine sent a write that was given up to an owner that never saw it fall silent |
 | [B751](B751-woken-owner-swaps-writes.md) | A woken owner ran a write that was given up behind its client's later one |
 | [B752](B752-woken-owner-misdates-writes.md) | A woken owner dated writes too early, so a rewind kept them |
+| [B753](B753-straddling-poll-hides-pause.md) | A poll that straddled a pause hid it |
+| [B754](B754-woken-node-tells-its-gateway.md) | A woken node told its gateway that no time had passed |
 | [No number](long-reply-is-copied-in-one-turn.md) | A write's long reply is copied in one turn |
 
 ## What the fixes still lack
