@@ -83,7 +83,7 @@ impl Credit {
     }
 
     fn ask(&self, doubt: Rc<Doubt>, now: Instant) -> ToFront {
-        let (id, is_quick) = (doubt.id, self.silent.get().is_none());
+        let (id, is_quick) = (doubt.id, self.silent.get().is_none() || hooks::sabotaged("S280"));
         doubt.asked_at.set(now);
         doubt.is_quick.set(is_quick);
         self.unanswered.borrow_mut().push_back(doubt);
@@ -98,7 +98,7 @@ impl Credit {
         let was_silent = self.silent.get().is_some_and(|(_, ended)| asked_at < ended);
         let is_late = now - asked_at >= if was_silent { PATIENCE } else { LONGEST_WAIT };
         self.slow_until.set(if is_late { now + SLOWNESS } else { Instant::default() });
-        if is_wanted && was_silent && doubt.is_quick.get() {
+        if is_wanted && was_silent && doubt.is_quick.get() && !hooks::sabotaged("S280") {
             hooks::probe("owner: a quick word came after a silence");
             return Some(self.ask(doubt, now));
         }

@@ -78,6 +78,7 @@ const SABOTAGES: &[&str] = &[
     "S20.later",
     "S145",
     "S146",
+    "S280",
     "S290",
     "S291",
     "S292",

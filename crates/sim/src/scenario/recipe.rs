@@ -333,7 +333,7 @@ impl Recipe {
             "S20" | "S20.age" | "S22" | "S20.later" | "S22.young" | "S145" | "S146" => {
                 Recipe::Drill(Drill::GivenUpWrites)
             }
-            "S290" | "S291" | "S292" => Recipe::Drill(Drill::GivenUpWrites),
+            "S280" | "S290" | "S291" | "S292" => Recipe::Drill(Drill::GivenUpWrites),
             "S23" | "S24" | "S25" => Recipe::Drill(Drill::BehindAGateway),
             "S25.wait" | "S25.long" => Recipe::Drill(Drill::UncarriedReads),
             "S41" | "M41" => Recipe::Drill(Drill::Relays),
