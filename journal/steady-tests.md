@@ -65,3 +65,14 @@ The whole run took 27 minutes, so merges were not checked by it, and a failure e
   The first tier is the README's command less the programs that other stages name, and a new program cannot be forgotten. The smoke's filters are the second tier's `--skip`s.
 - **The second build stays.** Clients and scripts are the only tests of `tenure` without the simulator's hooks. It is now built beside the tests, in a directory of its own, as is clippy's.
 - **Not done: two stages of real nodes at once.** It would fill their idle ends, but too many nodes on a core is what made tests unsteady.
+
+## Failures before 0.5.0
+
+Each was repeated on four cores, with four to six runs at once, on a machine that was busy with builds.
+
+| Test | Failed | Cause | Change |
+|---|---|---|---|
+| Repair where one zone lacks room | 2 of 48 | In the product: [B720](bugs/B720-repair-stalls-beside-a-full-zone.md) | Fixed. The test is unchanged. |
+| The guard of B147 | 1 of 48 | It assumed that no partition changes hands: [B721](bugs/B721-guard-assumed-no-change-of-owner.md) | Such a round is repeated. |
+| A full pool takes deadlines | 3 of 120 | In the product: [B690](bugs/B690-full-pool-stops-taking-expire.md) | **None, so it can still fail.** A larger pool or fewer keys would only hide the bug. |
+| A full pool saves a long reply | 0 of 392, with 8 or 24 at once | Not reproduced | |
