@@ -249,7 +249,7 @@ The same model read these as they came.
 | `ticks.rs`, now `lone_store/frames.rs` | Replaced with held frames, as are the trials' five unit tests. Stricter on slow networks, and **looser** on quick ones. Eight clients that await replies may wait up to twice as long as a lone one, where under 1% of their frames could be held. Nothing bounds the frames of an open load on a near pool, and 3 members at 1 ms may have 0.25 a request at 20,000 a second, not 0.2 at 35,000. [The journal](rounds.md) has both designs' counts. No fault test. |
 | The drill `relays`, in its scene of a slow node | **The old form was wrong.** In seed 421 the slot had no relays at all for the last 139 s, since too few of its reads were sampled to provoke any. The new form is **stricter**: it no longer excuses a slow node that owns the slot, and has 130 s, where that seed had 140. With M41 broken it fails at seed 0, where the old one failed at seed 25. |
 | The drill of expiries' events | Stricter. It keeps its round of 16 writers, and adds two of 128, since batches now seldom wait to leave. S89's sabotage is caught again, at seed 8. |
-| C67's test | Still ignored. Two in simulated time replaced it, found [B660](bugs/B660-queued-member-lags.md), and were taken back until that is fixed. |
+| C67's test | It was ignored. Two in simulated time found [B660](bugs/B660-queued-member-lags.md), and replaced it once that was fixed. |
 | The simulator's trap for a wipe | The old form was wrong. It took the rest of a partly sent page for one, and so cut a cycle's connection in 5 seeds of 200 of `cut-frees`. It now also needs a segment's address and length. |
 
 ## The drill of a slow relay

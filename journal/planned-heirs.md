@@ -85,6 +85,15 @@ Six nodes were also rolled from 513b6629 under load, with four kills and one ste
 - **That an heir with 1.2 times the mean load has been unlucky.** Two runs moved 33 and 49 partitions for that, while the script's one hot key is most of a share. It must now have too many partitions as well.
 - **That the planner would get smaller.** It grew by about 640 lines, since prices [had to stay](standing-still.md#noise).
 
+## Needless moves came back
+
+Once moves were faster, the same zone's stop cost 1.62, 1.35 and 1.08 times the necessary moves. One more run, on three crowded cores at 100,000 requests a second, cost 2.02, and its log shows the rule.
+The takeovers were over in 0.3 s. The other 310 moves, the alert apart, were relief for a shortage. About 270 came from 1 to 4 s after the stop, when clients' timed-out requests came again.
+The heirs' first measures of their new partitions, 0.8 s after they arrive, then include that backlog, and an overrun worker has no margin for noise (M25). That this misled the planner is a guess: the loads were not logged.
+
+**It was not tuned.** Believing an inherited partition's load only after 2 s or more is the thing to try. On those cores the same fleet was relieved five times before any fault, so no run there could have judged it.
+The simulator shows little of it: two evenings with withheld processors cost 1.3 and 1.4 times. Relays' loads made [needless moves of their own](hot-keys.md#relays-on-slow-machines), which may be some of [the rehearsal's](rehearsal.md).
+
 ## Open
 
 [Later work](pace-of-moves.md) mended the shrink and the thaw, and added the sabotages.

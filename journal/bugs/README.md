@@ -19,9 +19,7 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B583](B583-pending-segments-stay.md) | An owner keeps a few segments that it never uses | Seen in one seed, and not traced |
 | [B631](B631-no-moves-under-overload.md) | An overloaded, uneven fleet is not levelled | Fixed, except near full capacity |
 | [B632](B632-moves-take-a-minute.md) | At full size, a doubling takes over 20 s, and a shrink up to 90 | Much reduced at a quarter of the size |
-| [B660](B660-queued-member-lags.md) | A member with a full link is taken to lag, and its reads are sent again | A patch is in experiments/ |
-| [B675](B675-live-nodes-are-taken-over.md) | On rented machines, live nodes are taken over | Not traced |
-| [B676](B676-relays-go-with-their-owner.md) | A hot slot loses its relays when its owner falls silent | Not fixed |
+| [B675](B675-live-nodes-are-taken-over.md) | On rented machines, live nodes are taken over | Fixed in the simulator. The gain on such machines is not shown |
 | [B680](B680-gaps-at-full-rate.md) | Heavy writes leave gaps in the archive | Not traced |
 | [B690](B690-full-pool-stops-taking-expire.md) | A full pool can stop taking `EXPIRE` for good | Traced. No small change cures it |
 
@@ -267,6 +265,8 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B691](B691-feed-skips-bridged-states.md) | The feed skipped states that were bridged |
 | [B641](B641-dbsize-miscounts-renames.md) | `DBSIZE` was wrong while keys were renamed |
 | [B642](B642-empty-machine-cannot-be-repaired.md) | A machine of several members that came back empty could not be repaired |
+| [B660](B660-queued-member-lags.md) | A member with a full link was taken to lag, and its reads were sent again |
+| [B676](B676-relays-go-with-their-owner.md) | A hot slot lost its relays when its owner fell silent |
 | [B720](B720-repair-stalls-beside-a-full-zone.md) | A repair stalled beside a full zone, though other members had room |
 | [B721](B721-guard-assumed-no-change-of-owner.md) | The guard of B147 assumed that no partition changes hands |
 | [B750](B750-woken-front-meets-new-owner.md) | A woken machine sent a write that was given up to an owner that never saw it fall silent |
