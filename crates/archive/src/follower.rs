@@ -72,6 +72,8 @@ pub struct Follower<'a> {
     number: u64,
     replay_from: u64,
     read: VecDeque<Step>,
+    /// The newest commit, as of the last listing.
+    listed: u64,
     listed_at: Instant,
 }
 
@@ -121,6 +123,9 @@ impl Commit {
     pub fn written_before(&self, newest: &Commit) -> Option<Second> {
         let earliest =
             self.last_batch().unwrap_or_default().next().max(self.newest_base).max(self.coverage.until);
+        if hooks::sabotaged("H19") {
+            return Some(earliest);
+        }
         let span = newest.coverage.spans().into_iter().find(|span| *span.end() >= earliest)?;
         Some(earliest.max(*span.start()))
     }
@@ -143,6 +148,7 @@ impl<'a> Follower<'a> {
             number: last.number,
             replay_from: last.replay_from,
             read: VecDeque::new(),
+            listed: last.number,
             listed_at: Instant::now(),
         })
     }
@@ -152,9 +158,9 @@ impl<'a> Follower<'a> {
         (0..).zip(&self.stretches).filter(|(_, it)| !it.has_base).map(|(partition, _)| partition).collect()
     }
 
-    /// Whether the next step has been read already.
+    /// Whether the next step is known to exist.
     pub fn has_more(&self) -> bool {
-        !self.read.is_empty()
+        !self.read.is_empty() || self.number < self.listed
     }
 
     /// After an error it can be called again.
@@ -173,7 +179,7 @@ impl<'a> Follower<'a> {
         }
         let newest = archive.newest()?.filter(|newest| newest.number >= self.number);
         let newest = newest.with_context(|| format!("the archive {archive} has been deleted or replaced"))?;
-        self.listed_at = Instant::now();
+        (self.listed, self.listed_at) = (newest.number, Instant::now());
         let read = self.fetch(&Vec::from_iter(next..=newest.number.min(self.number + COMMITS_AT_ONCE)));
         // H9: only a look after the last read shows that none met a deleted commit, or a stale one in its place.
         let is_idle = read.as_ref().is_ok_and(Vec::is_empty);

@@ -375,7 +375,7 @@ impl Observer for Saboteur {
 
 #[test]
 fn breaking_any_rule_is_noticed() {
-    const RULES: [&str; 9] = ["H10", "H16", "H16.based", "H4", "H4.loser", "H6", "H7", "H8", "H9"];
+    const RULES: [&str; 10] = ["H10", "H16", "H16.based", "H19", "H4", "H4.loser", "H6", "H7", "H8", "H9"];
     let sources = files_in(concat!(env!("CARGO_MANIFEST_DIR"), "/src").as_ref());
     let text = String::from_iter(sources.iter().map(|path| fs::read_to_string(path).unwrap()));
     let hooked =
