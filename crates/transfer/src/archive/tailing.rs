@@ -1,6 +1,6 @@
 //! Reading every partition's log. Each node has a thread and a connection, so one that is frozen holds up no other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread::sleep;
@@ -75,13 +75,15 @@ struct Tailer<'a> {
     owned: Vec<u16>,
     /// Their last answers stopped short of the log's end.
     behind: BTreeSet<u16>,
+    /// By partition: when an answer last reached the log's end, and the bytes that have come since.
+    progress: BTreeMap<u16, (Instant, usize)>,
     warnings: Warnings,
 }
 
 impl<'a> Tailer<'a> {
     fn new(term: &'a Term, fleet: &'a Fleet, node: &'a str) -> Tailer<'a> {
-        let (connection, map, owned, behind, warnings) = Default::default();
-        Tailer { term, fleet, node, connection, map, owned, behind, warnings }
+        let (connection, map, owned, behind, progress, warnings) = Default::default();
+        Tailer { term, fleet, node, connection, map, owned, behind, progress, warnings }
     }
 
     fn run(mut self) {
@@ -119,6 +121,7 @@ impl<'a> Tailer<'a> {
             for &gained in self.owned.iter().filter(|partition| before.binary_search(partition).is_err()) {
                 due[usize::from(gained)] = due[usize::from(gained)].min(Instant::now());
             }
+            self.progress.retain(|partition, _| self.owned.binary_search(partition).is_ok());
             self.map = Some(map);
         }
         let is_needed =
@@ -208,18 +211,43 @@ impl<'a> Tailer<'a> {
         let (ledger, partitions) = (&mut *lock(&self.term.ledger), self.term.archiver.archive.partitions());
         let before = ledger.bytes();
         ledger.take_answer(question, page.cursor, page.told, &page.batches);
+        let (since, bytes) = self.progress.entry(question.partition).or_insert((Instant::now(), 0));
+        *bytes += ledger.bytes() - before;
         if page.told.is_none() {
             self.behind.insert(question.partition);
             return Duration::ZERO;
         }
-        let was_behind = self.behind.remove(&question.partition);
-        if was_behind || ledger.bytes() - before >= WORTH_ASKING_BYTES {
-            RETRY_PAUSE
-        } else if question.cursor.is_empty() {
+        self.behind.remove(&question.partition);
+        let pause = pause_after(std::mem::take(bytes), std::mem::replace(since, Instant::now()).elapsed());
+        if question.cursor.is_empty() {
             // This spreads the partitions' turns over the period.
             POLL_PERIOD * u32::from(scattered(question.partition, partitions)) / u32::from(partitions)
         } else {
-            POLL_PERIOD
+            pause
+        }
+    }
+}
+
+/// Until a log that has gained `bytes` in that `time` is worth asking for again. What is read before a cycle has passed
+/// it needs no hold.
+fn pause_after(bytes: usize, time: Duration) -> Duration {
+    let time = time.clamp(RETRY_PAUSE, POLL_PERIOD);
+    time.mul_f64(WORTH_ASKING_BYTES as f64 / bytes.max(1) as f64).clamp(RETRY_PAUSE, POLL_PERIOD)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_steady_log_is_asked_for_at_even_intervals() {
+        for (bytes_a_second, expected_ms) in [(0, 1000), (100 << 10, 1000), (512 << 10, 250), (10 << 20, 100)]
+        {
+            let mut pause = POLL_PERIOD;
+            for _ in 0..3 {
+                pause = pause_after((f64::from(bytes_a_second) * pause.as_secs_f64()) as usize, pause);
+                assert_eq!(pause.as_millis(), expected_ms);
+            }
         }
     }
 }
