@@ -152,6 +152,7 @@ const SABOTAGES: &[&str] = &[
     "H3",
     "H3.bound",
     "H3.hold",
+    "H23",
     "H5",
     "T10",
     "S182",

@@ -34,6 +34,7 @@ use tenure_pool::MemberId;
 
 use self::allowance::Allowance;
 pub(crate) use self::losses::Losses;
+pub(crate) use self::terms::RELAXED_HEADROOM;
 pub(crate) use self::urgency::MOST_CYCLES;
 pub use self::urgency::Urgency;
 use crate::copies::Checks;

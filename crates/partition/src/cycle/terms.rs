@@ -9,7 +9,7 @@ use tenure_pool::{Health, MemberId, Members};
 use crate::Partition;
 
 /// With this much, only segments that are almost dead are cleaned.
-const RELAXED_HEADROOM: f32 = 0.12;
+pub(crate) const RELAXED_HEADROOM: f32 = 0.12;
 /// With this little, any garbage is. It is above the share at which puts are held back, so that they do not
 /// wait for a cleaner that is still passing victims over.
 const DESPERATE_HEADROOM: f32 = 0.03;

@@ -20,6 +20,20 @@ pub(super) struct Drift {
     /// Of advances that have ended, as much as the frees under way will repay.
     repaying: Cell<usize>,
     freeing: Cell<usize>,
+    /// The sum of the [`Withheld`]s.
+    withheld: Cell<usize>,
+}
+
+/// H22: dead segments of one member that a partition keeps for its readers, for as long as this exists.
+pub(crate) struct Withheld {
+    knowledge: Rc<Knowledge>,
+    segments: usize,
+}
+
+impl Drop for Withheld {
+    fn drop(&mut self) {
+        self.knowledge.drift.withheld.update(|all| all - self.segments);
+    }
 }
 
 /// S180: segments of one member that a cycle claims and will give back. They count as free for as long as this exists,
@@ -70,6 +84,7 @@ impl Space {
             unsampled: drift.unsampled.get(),
             advanced: drift.advanced.get() + drift.repaying.get(),
             held: drift.held.get(),
+            withheld: drift.withheld.get(),
             exhausted_at: knowledge.exhausted_at.get(),
         }
     }
@@ -82,6 +97,12 @@ impl Space {
             knowledge.drift.advanced.update(|all| all + segments);
             Advance { knowledge, segments }
         })
+    }
+
+    pub fn withhold(&self, member: MemberId, segments: usize) -> Withheld {
+        let knowledge = self.knowledge(member);
+        knowledge.drift.withheld.update(|all| all + segments);
+        Withheld { knowledge, segments }
     }
 
     pub(super) fn begin_freeing(&self, member: MemberId) -> Freeing {

@@ -35,7 +35,7 @@ use tenure_pool::{Health, MemberId, PartitionId};
 use self::balance::Balance;
 pub(crate) use self::claim::{Claimant, Claimed};
 pub(crate) use self::demand::Demand;
-pub(crate) use self::drift::Advance;
+pub(crate) use self::drift::{Advance, Withheld};
 pub(crate) use self::headers::all_headers;
 pub use self::headers::used_segments;
 pub(crate) use self::reserve::quota;

@@ -13,6 +13,19 @@ use crate::{Partition, Site};
 
 pub const CLAIMANT: Claimant = Claimant { partition: 0, epoch: 1 };
 
+impl Space {
+    /// Until the next sample.
+    pub fn pretend_free_share(&self, member: MemberId, share: f32) {
+        let samples = self.samples(member);
+        let lacking = (share - samples.free_share) / samples.share_if_all_did(1.0) - samples.unsampled;
+        self.knowledge(member).drift.note_freed(lacking);
+    }
+
+    pub fn pretend_exhaustion(&self, member: MemberId) {
+        self.knowledge(member).exhausted_at.set(Some(tenure_host::now()));
+    }
+}
+
 /// Runs `test` on a new pool of one memory node.
 pub fn with_space(test: impl AsyncFnOnce(Rc<Space>, MemberId) + 'static) {
     with_pool(16 << 20, Options::default(), async |pool, member| {

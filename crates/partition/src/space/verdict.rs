@@ -9,6 +9,8 @@ use crate::cycle::MOST_CYCLES;
 const CROWDED_HEADROOM: f32 = 0.04;
 const TIGHT_HEADROOM: f32 = 0.02;
 const STARVED_FREE_SHARE: f32 = 0.005;
+/// H22: what readers may keep of a node that is short. It is half the least free share that is not tight.
+const READERS_SHARE: f32 = 0.005;
 const SMALL_NODE_SEGMENTS: f32 = 2048.0;
 /// With more, the errors of an estimate would span the shares that are to be told apart.
 const MOST_HEADROOM_FACTOR: f32 = 2.0;
@@ -50,6 +52,8 @@ pub(super) struct Samples {
     pub advanced: usize,
     /// About how many this worker holds.
     pub held: usize,
+    /// H22: dead, but kept by its readers' holds.
+    pub withheld: usize,
     /// When a search last found none free.
     pub exhausted_at: Option<Instant>,
 }
@@ -58,9 +62,12 @@ impl Samples {
     /// Headers trail the truth by some eighty claims of each worker, which in a flood of puts is all the room there is. So
     /// a worker adds what it has itself claimed and freed since, and takes the others to have done likewise.
     pub fn free_share_now(&self) -> f32 {
+        (self.free_share + self.share_if_all_did(self.unsampled)).max(0.0)
+    }
+
+    pub fn share_if_all_did(&self, segments: f32) -> f32 {
         // A worker with one busy partition is no measure of the others.
-        let own_part = (self.held as f32).max(SMALL_NODE_SEGMENTS).min(self.segments.max(1) as f32);
-        (self.free_share + self.unsampled / own_part).max(0.0)
+        segments / (self.held as f32).max(SMALL_NODE_SEGMENTS).min(self.segments.max(1) as f32)
     }
 
     /// Once the advances are repaid.
@@ -159,6 +166,8 @@ pub(crate) struct Room {
     pub is_starved: bool,
     /// C32: the cleaner works as in a full pool.
     pub is_held: bool,
+    /// H22: puts may have to wait for what this worker keeps for readers.
+    pub needs_withheld: bool,
     /// This worker's cleaning is worth waiting for.
     pub cleaning_pays: bool,
     /// The most segments that puts may claim now, if there is a limit.
@@ -183,6 +192,7 @@ impl Room {
     ) -> Room {
         let within = |then: Option<Instant>, span| then.is_some_and(|then| now - then < span);
         let (mut headroom, mut is_tight, mut is_starved) = (f32::INFINITY, is_held, false);
+        let (mut was_exhausted, mut withholds_much) = (false, false);
         for member in members {
             debug_assert!((0.0..=1.001).contains(&member.free_share), "{member:?}");
             let has_run_out =
@@ -190,6 +200,11 @@ impl Room {
             let free_share = if has_run_out { member.free_share_now() } else { member.free_share_soon() };
             let factor = member.headroom_factor();
             headroom = headroom.min(free_share * factor);
+            // H22: the bar for victims makes up for it, and puts need not.
+            let withheld = member.share_if_all_did(member.withheld as f32);
+            let free_share = free_share + withheld.min(READERS_SHARE);
+            withholds_much |= withheld > READERS_SHARE;
+            was_exhausted |= within(member.exhausted_at, STARVED_FOR);
             // Cycles that are under way have yet to claim their room, and if this worker has many, so have the others.
             is_tight |= free_share * if cycles < MOST_CYCLES { factor } else { 1.0 } < TIGHT_HEADROOM
                 || within(member.exhausted_at, JUST_EXHAUSTED);
@@ -210,6 +225,7 @@ impl Room {
             is_tight,
             is_starved,
             is_held,
+            needs_withheld: is_held || was_exhausted || withholds_much && is_tight,
             cleaning_pays,
             ration: (is_held || is_tight && cleaning_pays).then_some(accounts.credit),
             delays_puts: is_tight && within(accounts.waited_at, LASTING),

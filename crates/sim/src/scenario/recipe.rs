@@ -346,7 +346,7 @@ impl Recipe {
                 Recipe::Drill(Drill::History)
             }
             "H1.again" => Recipe::Drill(Drill::RepeatingHeir),
-            "H3" | "H3.hold" | "H3.bound" => Recipe::Drill(Drill::LateReader),
+            "H3" | "H3.hold" | "H3.bound" | "H23" => Recipe::Drill(Drill::LateReader),
             "T10" => Recipe::Drill(Drill::ScatteredShrinking),
             "S181" => Recipe::Drill(Drill::SteadyOverwrites),
             "S182" => Recipe::Drill(Drill::RenewalsInAFullPool),

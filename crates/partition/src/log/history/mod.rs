@@ -27,6 +27,7 @@ pub use self::read::{Change, Changed, Changes, ChangesPage, Reading, SavedBatch}
 use self::stamps::Stamps;
 pub(super) use self::stamps::is_stamp;
 use self::trail::Trail;
+use crate::space::Withheld;
 use crate::{Partition, Site};
 
 /// A reader that has not asked for this long has gone.
@@ -60,8 +61,12 @@ pub(crate) struct History {
     trail: RefCell<Trail>,
     /// Until then, readers are expected whose cursors may be anywhere.
     grace_until: Cell<Option<Instant>>,
+    /// H23: one of them has come, and has a hold of its own.
+    has_been_read: Cell<bool>,
     /// Its part of [`Readership::withheld`].
     withheld: Cell<usize>,
+    /// The same, by member.
+    withheld_on: RefCell<Vec<Withheld>>,
 }
 
 impl History {
@@ -74,7 +79,9 @@ impl History {
             stamps: Stamps::after(last_epoch),
             trail: RefCell::default(),
             grace_until: Cell::new(None),
+            has_been_read: Cell::new(false),
             withheld: Cell::new(0),
+            withheld_on: RefCell::default(),
         }
     }
 

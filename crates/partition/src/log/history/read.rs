@@ -174,6 +174,7 @@ impl Partition {
             held.extend(start.map(|start| start.position.segment.generation));
             trail.borrow_mut().hold(reading.reader, &held);
         }
+        self.history.has_been_read.set(true);
         let changes = match start {
             Some(start) => self.read_from(start, from.stamp, reading).await?,
             None => Changes::Gap,

@@ -89,6 +89,25 @@ fn members_are_judged_by_their_samples_and_the_workers_own_claims() {
 }
 
 #[test]
+fn what_readers_keep_rations_no_put_and_is_asked_back_only_if_it_might() {
+    let keeping = |withheld, samples| Samples { withheld, ..samples };
+    let cases = [
+        (keeping(4, small(0.018)), USUAL, (false, false)),
+        (keeping(4, small(0.01)), USUAL, (true, false)),
+        (keeping(4, small(0.004)), USUAL, (true, false)),
+        (keeping(100, small(0.018)), USUAL, (false, false)),
+        (keeping(100, small(0.01)), USUAL, (true, true)),
+        (keeping(1, exhausted(500)), USUAL, (false, true)),
+        (keeping(1, small(0.5)), Circumstances { is_held: true, ..USUAL }, (true, true)),
+    ];
+    for (member, circumstances, expected) in cases {
+        let room = Room::judge([member], &cleaned(0), circumstances);
+        assert_eq!((room.ration.is_some(), room.needs_withheld), expected, "{member:?}");
+        assert_eq!(room.headroom, member.free_share, "the cleaner sees that the room is in use");
+    }
+}
+
+#[test]
 fn puts_are_rationed_only_while_space_is_tight_and_cleaning_pays() {
     let held = Circumstances { is_held: true, ..USUAL };
     let cases = [

@@ -25,6 +25,8 @@ use crate::world::{Death, World};
 pub const MEMBER_SEGMENTS: u32 = 6 * SEGMENTS;
 const PAIRS: usize = 10;
 const ROUNDS: usize = 10;
+/// In segments.
+const HOLDS_LIMIT: u64 = 64;
 /// Well within what a hold may keep.
 const HELD_BYTES: usize = 24 * SEGMENT_BYTES as usize;
 /// Of the cluster's time.
@@ -525,6 +527,20 @@ pub async fn fall_behind(cluster: &Rc<Cluster>) -> Result<(), String> {
         while script.behind_by.get().is_some_and(|bytes| bytes + 4 * LONG < HELD_BYTES) {
             script.write(LONG).await?;
         }
+    }
+    script.compare().await?;
+
+    // H23: the reader has found the new owner, which need not keep all that dies until it is over twice the limit.
+    script.crown(script.owner().succeed().await?);
+    let copies = u64::from(cluster.setup.pool.copies);
+    let freed = async || script.owner().order(async move |store| store.stats().segments_freed / copies).await;
+    while freed().await? < HOLDS_LIMIT / 4 {
+        script.follow().await?;
+        script.write(LONG).await?;
+    }
+    sleep(Duration::from_millis(200)).await;
+    if freed().await? >= 2 * HOLDS_LIMIT {
+        return Err("a new owner kept twice its limit for a reader that needed none of it".into());
     }
     script.compare().await?;
 
