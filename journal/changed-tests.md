@@ -280,7 +280,7 @@ It wrote none of them, and read each file's whole history since 513b6629.
 | `appends.rs` | As strict: no property or action is gone, and `LinkFirst` is caught. Without that flaw a first piece has no effect, so the model assumes that nobody finds an unlinked piece. The sabotage `S231` checks the code. |
 | `loads/stutters.py` | As strict. Two faults could start one node twice, which left a process that the load could neither fail nor name to its probe. Every kill and pause still happens. |
 
-The same model made one change of its own. `loads/record` takes an error for a value over the pool's limit, if segments under 32 KiB have lowered that, and then requires it. With larger segments it is unchanged.
+The same model made one change of its own. `loads/record` takes an error for a value over the pool's limit, if segments under 32 KiB have lowered that, and then requires it. With larger segments it is unchanged. Another model read that, and found it as strict.
 
 ## Changes since `673f9e95`
 
@@ -290,3 +290,5 @@ That model read these as they came.
 |---|---|
 | The guard `time_out_taken_for_half_close` | As strict for B147, with the same timing and five judged rounds. The old form broke down if its pause of 0.12 s led to a change of owner. Such a round is now repeated, but only after a refusal and a counted change. So it no longer notices a few needless takeovers, which was never its job. |
 | The drills `given-up-writes` and `stopped-clock` | Stricter: three more scenes, after the old ones. |
+| `a_read_that_waits_its_turn…`, now two tests of the simulator | Stricter, since the old one was ignored. It allows 10% over today's bytes, where the old one allowed 7%. By [B660's figures](bugs/B660-queued-member-lags.md) the first fails without C67 or without the fix, and the second notices only the fix. |
+| `a_relays_load_follows_its_clients…` | Stricter: the same two bounds, with time passing, and one more. |
