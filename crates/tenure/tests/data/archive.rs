@@ -109,7 +109,7 @@ pub fn make_a_gap(client: &mut Connection, write: impl FnOnce(&mut Connection)) 
 
 #[test]
 fn every_type_comes_back_and_a_rewind_can_be_undone() {
-    let cluster = Cluster::start(8);
+    let cluster = Cluster::behind_a_gateway(8);
     let mut scripts = scripts_of_every_type();
     let keys = Vec::from_iter(scripts.iter().flat_map(Script::keys));
     let (mut client, mut numbered_database) = (cluster.connect(), cluster.connect());
@@ -161,11 +161,11 @@ fn every_type_comes_back_and_a_rewind_can_be_undone() {
 
 #[test]
 fn archivers_that_are_doubled_and_killed_lose_nothing_while_nodes_fail() {
-    let mut cluster = Cluster::start(16);
+    let mut cluster = Cluster::behind_a_gateway(16);
     let (keys, mut client) = (numbered("trip", 200), cluster.connect());
     let mut archivers = vec![cluster.archiver(&[]), cluster.archiver(&[])];
     cluster.await_cover(0);
-    let (is_over, address) = (AtomicBool::new(false), cluster.any_key.address);
+    let (is_over, address) = (AtomicBool::new(false), cluster.address());
     let seconds = thread::scope(|scope| {
         scope.spawn(|| {
             let (others, mut client, began) =
@@ -203,7 +203,7 @@ fn archivers_that_are_doubled_and_killed_lose_nothing_while_nodes_fail() {
 
 #[test]
 fn a_time_in_a_gap_is_refused_and_a_rewind_across_it_is_whole() {
-    let cluster = Cluster::start(1);
+    let cluster = Cluster::behind_a_gateway(1);
     let (keys, mut client) = (numbered("trip", 30), cluster.connect());
     set_all(&mut client, &keys[..20], "good");
     let archiver = cluster.archiver(&[]);
@@ -226,7 +226,7 @@ fn a_time_in_a_gap_is_refused_and_a_rewind_across_it_is_whole() {
 
 #[test]
 fn a_key_that_is_written_during_a_rewind_is_left_and_named() {
-    let cluster = Cluster::start(1);
+    let cluster = Cluster::behind_a_gateway(1);
     let (keys, mut client) = (numbered("trip", 400), cluster.connect());
     let _archiver = cluster.archiver(&[]);
     cluster.await_cover(0);
@@ -257,7 +257,7 @@ pub fn files_in(folder: &Path) -> Vec<PathBuf> {
 
 #[test]
 fn mistakes_and_damage_are_named_before_anything_is_written() {
-    let (cluster, other) = (Cluster::start(4), Cluster::start(4));
+    let (cluster, other) = (Cluster::behind_a_gateway(4), Cluster::behind_a_gateway(4));
     let (keys, mut client) = (numbered("trip", 100), cluster.connect());
     let archiver = cluster.archiver(&[]);
     cluster.await_cover(0);
@@ -306,7 +306,7 @@ pub fn fetch(port: &Port, path: &str) -> Option<String> {
 
 #[test]
 fn only_what_is_too_old_is_deleted_and_status_and_metrics_show_the_rest() {
-    let (cluster, port) = (Cluster::start(4), Port::reserve(0).unwrap());
+    let (cluster, port) = (Cluster::behind_a_gateway(4), Port::reserve(0).unwrap());
     let (keys, mut client) = (numbered("trip", 50), cluster.connect());
     set_all(&mut client, &keys, "old");
     let archiver = cluster.archiver(&["--keep", "12s"]);
@@ -373,7 +373,7 @@ fn only_what_is_too_old_is_deleted_and_status_and_metrics_show_the_rest() {
 fn a_real_s3_server_keeps_it_through_rivals_and_a_restart_and_no_error_shows_a_credential() {
     const USER: &str = "tenure-test-user";
     const SECRET: &str = "tenure-test-secret";
-    let (cluster, port) = (Cluster::start(4), Port::reserve(0).unwrap());
+    let (cluster, port) = (Cluster::behind_a_gateway(4), Port::reserve(0).unwrap());
     let (keys, mut client, data) =
         (numbered("trip", 100), cluster.connect(), cluster.directory.path().join("s3"));
     fs::create_dir_all(data.join("bucket")).unwrap();

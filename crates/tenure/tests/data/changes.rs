@@ -122,7 +122,7 @@ fn comparable(kind: &str, value: &Json) -> Vec<String> {
 
 #[test]
 fn a_consumer_that_is_started_again_has_every_state_of_every_type() {
-    let (cluster, mut scripts) = (Cluster::start(8), scripts_of_every_type());
+    let (cluster, mut scripts) = (Cluster::behind_a_gateway(8), scripts_of_every_type());
     let names = Vec::from_iter(scripts.iter().flat_map(Script::keys).chain(LARGE.map(String::from)));
     let (mut client, mut other) = (cluster.connect(), cluster.connect());
     let (mut keys, mut lines) = (BTreeMap::new(), Vec::new());
@@ -202,7 +202,7 @@ fn a_consumer_that_is_started_again_has_every_state_of_every_type() {
 
 #[test]
 fn nothing_is_lost_to_a_reader_that_leaves_and_mistakes_are_named() {
-    let (cluster, keys) = (Cluster::start(4), numbered("trip", 100));
+    let (cluster, keys) = (Cluster::behind_a_gateway(4), numbered("trip", 100));
     let (mut client, folder) = (cluster.connect(), cluster.directory.path());
     let archiver = cluster.archiver(&[]);
     let run = |flags: &[&str]| cluster.changes(flags).output().unwrap();
@@ -246,7 +246,7 @@ fn nothing_is_lost_to_a_reader_that_leaves_and_mistakes_are_named() {
             .all(|line| line["op"] == "cursor")
     );
 
-    let other = Cluster::start(1);
+    let other = Cluster::behind_a_gateway(1);
     let _archiver = other.archiver(&[]);
     other.await_cover(0);
     assert_ends(&other.changes(&["--after", before.trim()]).output().unwrap(), 1, "it is of another archive");

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use tempfile::TempDir;
 use tenure_conformance::{Connection, Server};
 use tenure_fleet::{Client, Config, Fleet, NodeId, Port};
@@ -15,6 +16,7 @@ use tenure_resp::Value;
 
 #[cfg(feature = "valkey")]
 use crate::follow::Follower;
+use crate::standby::signal;
 use crate::{Cluster, TENURE, assert_ends};
 
 const KEYS: [&str; 3] = ["{trip}a", "{trip}b", "{trip}c"];
@@ -43,7 +45,7 @@ fn behind(run_relay: impl FnOnce(TcpListener, SocketAddr) + Send + 'static) -> C
     let node = fleet.address(node).unwrap();
     thread::spawn(move || run_relay(relay, node));
     await_ready(&mut fleet, node);
-    Cluster { fleet, any_key, directory }
+    Cluster { fleet, any_key, gateway: None, directory }
 }
 
 fn await_ready(fleet: &mut Fleet, node: SocketAddr) {
@@ -174,6 +176,71 @@ fn an_export_changes_no_library_or_setting_of_a_cluster_that_could_not_refuse_a_
             .ends(1, "upgrade it");
         assert_eq!(standby.connect().say(look), before);
     }
+}
+
+/// Once it is set, the next request with that word waits until the test drops what it is sent.
+type Trap = Arc<Mutex<Option<(&'static [u8], Sender<Sender<()>>)>>>;
+
+fn carry_slowly(mut near: TcpStream, node: SocketAddr, trap: &Trap) -> io::Result<()> {
+    let (mut far, mut chunk) = (TcpStream::connect(node)?, vec![0; 1 << 16]);
+    let (mut replies, mut back) = (far.try_clone()?, near.try_clone()?);
+    thread::spawn(move || io::copy(&mut replies, &mut back));
+    while let length @ 1.. = near.read(&mut chunk)? {
+        let sent = &chunk[..length];
+        let sprung = trap.lock().unwrap().take_if(|(word, _)| sent.windows(word.len()).any(|it| it == *word));
+        if let Some((_, test)) = sprung {
+            let (acting, has_acted) = channel();
+            test.send(acting).unwrap();
+            _ = has_acted.recv();
+        }
+        far.write_all(sent)?;
+    }
+    far.shutdown(Shutdown::Both)
+}
+
+/// A standby's writer is paused as it sends `word`, for a round that saves a key. `promote` runs, and then an application.
+fn promote_during_a_round(word: &'static [u8], promote: impl FnOnce(&Cluster, &Cluster)) {
+    let (source, trap, (sender, sprung)) = (Cluster::behind_a_gateway(1), Trap::default(), channel());
+    let own_trap = trap.clone();
+    let standby = behind(move |relay, node| {
+        for near in relay.incoming().flatten() {
+            let trap = own_trap.clone();
+            thread::spawn(move || carry_slowly(near, node, &trap));
+        }
+    });
+    let _archiver = source.archiver(&[]);
+    source.await_cover(0);
+    let mut writer = standby.follow(&source, &[]);
+    standby.await_standby(0);
+    *trap.lock().unwrap() = Some((word, sender));
+    source.connect().insist("SET trip saved");
+    let acting = sprung.recv_timeout(Duration::from_secs(90)).unwrap();
+    signal(&writer, Signal::STOP);
+    promote(&source, &standby);
+    standby.connect().insist("SET trip newer");
+    drop(acting);
+    signal(&writer, Signal::CONT);
+    assert_eq!(writer.0.wait().unwrap().code(), Some(1));
+    assert_eq!(standby.connect().insist("GET trip").as_text(), Some("newer"));
+}
+
+/// H20.
+#[test]
+fn a_standbys_writer_changes_nothing_after_a_promotion_whether_or_not_it_had_its_version() {
+    for word in [b"fence", b"saved"] {
+        promote_during_a_round(word, |_, standby| {
+            assert_ends(&standby.run(&["standby", "--promote"]), 0, "Promoted")
+        });
+    }
+}
+
+/// H18.
+#[test]
+fn a_round_that_was_begun_is_finished_by_the_next_writer_whatever_its_delay() {
+    promote_during_a_round(b"saved", |source, standby| {
+        assert_ends(&standby.try_to_follow(source, &["--promote", "--delay", "1h"]), 0, "Promoted");
+        assert_eq!(standby.connect().insist("GET trip").as_text(), Some("saved"));
+    });
 }
 
 #[test]

@@ -20,11 +20,12 @@ mod standby;
 #[cfg(feature = "valkey")]
 mod valkey;
 
+use std::net::SocketAddr;
 use std::process::{Command, Output};
 
 use tempfile::TempDir;
 use tenure_conformance::Connection;
-use tenure_fleet::{Config, Fleet, NodeId, Port};
+use tenure_fleet::{Config, Fleet, Gateway, NodeId, Port};
 
 const TENURE: &str = env!("CARGO_BIN_EXE_tenure");
 
@@ -32,6 +33,7 @@ const TENURE: &str = env!("CARGO_BIN_EXE_tenure");
 struct Cluster {
     fleet: Fleet,
     any_key: Port,
+    gateway: Option<Gateway>,
     directory: TempDir,
 }
 
@@ -47,11 +49,22 @@ impl Cluster {
         let mut fleet = Fleet::start(config).unwrap();
         fleet.add_compute_with(&["--any-key-listen", &any_key.address.to_string()]).unwrap();
         fleet.wait_until_ready().unwrap();
-        Cluster { fleet, any_key, directory }
+        Cluster { fleet, any_key, gateway: None, directory }
+    }
+
+    /// For clients that must outlast a stall of any node. One that is replaced meanwhile closes its own connections.
+    fn behind_a_gateway(partitions: u32) -> Cluster {
+        let (mut cluster, port) = (Cluster::start(partitions), Port::reserve(0).unwrap());
+        cluster.gateway = Some(Gateway::start(&mut cluster.fleet, port, &[], &Default::default()).unwrap());
+        cluster
+    }
+
+    fn address(&self) -> SocketAddr {
+        self.gateway.as_ref().map_or(self.any_key.address, Gateway::address)
     }
 
     fn connect(&self) -> Connection {
-        Connection::open(self.any_key.address)
+        Connection::open(self.address())
     }
 
     /// A `tenure` subcommand aimed at this cluster, to be run in its directory.

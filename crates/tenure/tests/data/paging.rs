@@ -23,7 +23,7 @@ fn cluster_of(memory_bytes: u64) -> Cluster {
     let mut fleet = Fleet::start(config).unwrap();
     fleet.add_compute_with(&["--any-key-listen", &any_key.address.to_string()]).unwrap();
     fleet.wait_until_ready().unwrap();
-    Cluster { fleet, any_key, directory }
+    Cluster { fleet, any_key, gateway: None, directory }
 }
 
 pub fn many(start: &str, numbers: impl Iterator<Item = u32>, item: impl Fn(u32) -> String) -> String {

@@ -23,11 +23,11 @@ impl Cluster {
         self.command(&[&["standby", "--from", source.history().to_str().unwrap()], flags].concat())
     }
 
-    fn follow(&self, source: &Cluster, flags: &[&str]) -> Running {
+    pub fn follow(&self, source: &Cluster, flags: &[&str]) -> Running {
         Running(self.following(source, flags).spawn().unwrap())
     }
 
-    fn try_to_follow(&self, source: &Cluster, flags: &[&str]) -> Output {
+    pub fn try_to_follow(&self, source: &Cluster, flags: &[&str]) -> Output {
         self.following(source, flags).output().unwrap()
     }
 
@@ -39,7 +39,7 @@ impl Cluster {
         String::from_utf8(status.unwrap().stdout).unwrap()
     }
 
-    fn await_standby(&self, second: u32) {
+    pub fn await_standby(&self, second: u32) {
         until("the standby", || {
             let status: Json = serde_json::from_str(&self.status(&["--json"])).unwrap();
             status["standby"]["until"].as_u64().filter(|&until| until >= second.into())
@@ -47,13 +47,14 @@ impl Cluster {
     }
 }
 
-fn signal(process: &Running, signal: Signal) {
+pub fn signal(process: &Running, signal: Signal) {
     kill_process(Pid::from_child(&process.0), signal).unwrap();
 }
 
 #[test]
 fn it_has_every_type_through_restarts_and_can_be_promoted() {
-    let (source, standby, mut scripts) = (Cluster::start(8), Cluster::start(2), scripts_of_every_type());
+    let (source, standby, mut scripts) =
+        (Cluster::behind_a_gateway(8), Cluster::behind_a_gateway(2), scripts_of_every_type());
     let others =
         ["hash", "set", "zset", "list", "stream", "copy", "late"].map(|name| format!("large:{name}"));
     let mut keys =
@@ -152,7 +153,7 @@ fn it_has_every_type_through_restarts_and_can_be_promoted() {
 #[test]
 fn writers_that_are_doubled_killed_and_paused_split_no_transaction_and_undo_none() {
     const SLOTS: usize = 24;
-    let (source, mut standby) = (Cluster::start(8), Cluster::start(16));
+    let (source, mut standby) = (Cluster::behind_a_gateway(8), Cluster::behind_a_gateway(16));
     let keys_of = |slot: usize| numbered(&format!("{{{slot}}}"), 4);
     // Each transaction raises two of a slot's first three keys, and their total.
     let check = |client: &mut Connection, totals: &mut [u64; SLOTS]| {
@@ -167,7 +168,7 @@ fn writers_that_are_doubled_killed_and_paused_split_no_transaction_and_undo_none
     };
     let _archiver = source.archiver(&[]);
     source.await_cover(0);
-    let (is_over, addresses) = (AtomicBool::new(false), [&source, &standby].map(|it| it.any_key.address));
+    let (is_over, addresses) = (AtomicBool::new(false), [&source, &standby].map(|it| it.address()));
     let paused = thread::scope(|scope| {
         struct End<'a>(&'a AtomicBool);
         impl Drop for End<'_> {
@@ -219,7 +220,8 @@ fn writers_that_are_doubled_killed_and_paused_split_no_transaction_and_undo_none
 
 #[test]
 fn a_gap_is_reported_and_its_keys_are_copied_afresh() {
-    let (source, standby, keys) = (Cluster::start(1), Cluster::start(4), numbered("trip", 30));
+    let (source, standby, keys) =
+        (Cluster::behind_a_gateway(1), Cluster::behind_a_gateway(4), numbered("trip", 30));
     let mut client = source.connect();
     set_all(&mut client, &keys[..20], "old");
     change_large(&mut client, 0);
@@ -254,7 +256,8 @@ fn a_gap_is_reported_and_its_keys_are_copied_afresh() {
 
 #[test]
 fn a_break_that_outlasts_the_archive_empties_nothing_and_a_delay_keeps_a_bad_write_out() {
-    let (source, standby, keys) = (Cluster::start(4), Cluster::start(4), numbered("trip", 30));
+    let (source, standby, keys) =
+        (Cluster::behind_a_gateway(4), Cluster::behind_a_gateway(4), numbered("trip", 30));
     let (mut client, mut copy) = (source.connect(), standby.connect());
     set_all(&mut client, &keys, "old");
     let archiver = source.archiver(&["--keep", "4s"]);
