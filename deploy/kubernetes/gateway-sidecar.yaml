@@ -11,7 +11,7 @@ spec:
           secret: {secretName: tenure, items: [{key: password, path: password}, {key: ca.pem, path: ca.pem}]}
       initContainers:
         - name: tenure-gateway
-          image: tenure:0.4.0
+          image: tenure:0.5.0
           # So it starts before the application, and stops after it.
           restartPolicy: Always
           securityContext:

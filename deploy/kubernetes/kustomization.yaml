@@ -4,7 +4,7 @@ resources: [memory.yaml, init.yaml, compute.yaml, autoscaler.yaml]
 
 # Set newName to where you pushed the image.
 images:
-  - {name: tenure, newName: tenure, newTag: 0.4.0}
+  - {name: tenure, newName: tenure, newTag: 0.5.0}
 
 # Editing the settings must not restart the memory nodes, nor run init again.
 generatorOptions: {disableNameSuffixHash: true}
