@@ -24,6 +24,7 @@ use super::slowness::Slowness;
 use super::strain::Strain;
 use super::survey::{Finding, Survey};
 use super::vitals::Vitals;
+use crate::board::report::Dispute;
 use crate::board::{self, JOINING_WINDOW};
 use crate::plan::contingency::Contingency;
 use crate::plan::log::PlanLog;
@@ -58,6 +59,8 @@ pub struct Term {
     keepers: Rotation,
     membership: Rc<RefCell<Membership>>,
     survey: Survey,
+    /// The [`claims`] when seats were last read.
+    surveyed_claims: Vec<(CellId, Dispute)>,
     publisher: Publisher,
     assignments: Assignments,
     hot_slots: HotSlots,
@@ -88,6 +91,7 @@ impl Term {
             keepers: Rotation::new(pool.clone()),
             membership: Rc::new(RefCell::new(Membership::new(&plan.workers, host))),
             survey: Survey::new(pool.clone(), news.clone()),
+            surveyed_claims: Vec::new(),
             publisher: Publisher::new(pool.clone(), log.clone()),
             assignments: Assignments::new(plan, now()),
             hot_slots: HotSlots::new(&plan.relays, now()),
@@ -121,6 +125,8 @@ impl Term {
                 self.read();
                 let is_idle = self.assignments.is_settled() && !self.membership.borrow().is_busy();
                 next_tick = now() + if is_idle { IDLE_TICK } else { TICK };
+            } else if claims(&self.membership.borrow()) != self.surveyed_claims {
+                self.read_seats();
             }
             if self.membership.borrow().has_been_read() {
                 self.plan();
@@ -157,7 +163,14 @@ impl Term {
             read_board(pool, keeper, searches, membership, news)
         });
         self.publisher.serve_all();
+        self.read_seats();
+    }
+
+    /// S295: also as soon as the board shows a new claim. A client that times out on the old owner fetches one map, and if
+    /// that is stale, it piles up requests for the heirs until it times out again (journal/backlog-of-a-freeze.md).
+    fn read_seats(&mut self) {
         let membership = self.membership.borrow();
+        self.surveyed_claims = claims(&membership);
         self.survey.read(self.assignments.uncertain(&self.fleet, membership.disputes(), now()), |at| {
             self.assignments.placement(at)
         });
@@ -313,6 +326,11 @@ impl Term {
     }
 }
 
+/// What workers say that they hold, though the plan does not.
+fn claims(membership: &Membership) -> Vec<(CellId, Dispute)> {
+    membership.disputes().filter(|(_, it)| it.is_here).map(|(cell, it)| (cell, it.clone())).collect()
+}
+
 fn claimant(membership: &Membership, partition: PartitionId) -> Option<CellId> {
     let mut claims = membership.disputes().filter(|(_, it)| it.is_here && it.partitions.contains(&partition));
     claims.next().map(|(cell, _)| cell)
@@ -345,7 +363,8 @@ async fn read_board(
             squatters.extend(membership.squatter(number, cell.serial()));
         }
     }
-    if membership.borrow_mut().conclude() {
+    let has_changed = membership.borrow_mut().conclude();
+    if has_changed || !claims(&membership.borrow()).is_empty() {
         news.notify();
     }
     // A beat can defeat this, or the link fail. The next read of this keeper shows that.

@@ -1,7 +1,7 @@
 //! Workers that are only a control plane and a [`Shelf`].
 
 use std::cell::{OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -34,6 +34,8 @@ pub struct Status {
     pub held: Vec<u16>,
     /// The partitions that this worker's view gives it, with no transfer under way.
     pub routed_here: Vec<u16>,
+    /// The workers that its view gives any.
+    pub owners: BTreeSet<NodeId>,
     pub workers_listed: usize,
     pub relays: Vec<usize>,
     pub cell: Option<u32>,
@@ -147,6 +149,7 @@ impl Fleet {
             Status {
                 held: shelf.held(),
                 routed_here: (0..PARTITIONS).filter(is_mine).collect(),
+                owners: (0..PARTITIONS).filter_map(|id| Some(view.route(id)?.owner.identity.node)).collect(),
                 workers_listed: view.workers().count(),
                 relays: view.relays(HOT_SLOT).iter().map(|node| node.0 as usize).collect(),
                 cell: control.cell(),

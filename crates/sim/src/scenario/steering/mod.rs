@@ -3,6 +3,7 @@
 mod fleet;
 mod shelf;
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use tenure_host::{now, sleep};
@@ -81,6 +82,38 @@ fn a_takeover_is_final_and_a_replacement_gets_what_was_lost_even_with_the_planne
             }
         }
     });
+}
+
+/// S295: the planner reads the board every 25 ms, and a worker the plan every 40. With one more tick the mean was 79 ms.
+#[test]
+fn every_view_shows_a_takeover_within_a_tick_and_a_beat() {
+    async fn until(what: &str, is_reached: impl Fn() -> bool) {
+        let began = now();
+        while !is_reached() {
+            assert!(began.elapsed() < Duration::from_secs(5), "gave up waiting for {what}");
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+    let lags: &RefCell<Vec<Duration>> = Box::leak(Box::default());
+    with_fleet(2, 4, 12, async move |fleet| {
+        fleet.loads.borrow_mut().extend((0..PARTITIONS).map(|id| (id, [1000, 0])));
+        for _ in 0..4 {
+            sleep(Duration::from_secs(3)).await;
+            let planner = fleet.planner().await;
+            let lost = fleet.statuses().into_keys().find(|&number| number != planner).unwrap();
+            fleet.crash([lost]);
+            let held = || fleet.statuses().values().map(|it| it.held.len()).sum::<usize>();
+            until("the takeovers", || held() == usize::from(PARTITIONS)).await;
+            let taken_at = now();
+            until("the views", || fleet.statuses().values().all(|it| !it.owners.contains(&node(lost)))).await;
+            lags.borrow_mut().push(taken_at.elapsed());
+            fleet.add(1);
+            fleet.until_balanced().await;
+        }
+    });
+    let lags = lags.take();
+    let mean = lags.iter().sum::<Duration>() / lags.len() as u32;
+    assert!(mean < Duration::from_millis(25 + 40), "{mean:?} is the mean of {lags:?}");
 }
 
 #[test]
