@@ -176,6 +176,7 @@ Read these first, in order.
 | [what-the-disk-costs](what-the-disk-costs.md) | Where a commit's time goes |
 | [commits-and-cores](commits-and-cores.md) | A commit's tail: requests, cores and the host |
 | [late-windows](late-windows.md) | What makes the evening's windows late |
+| [backlog-of-a-freeze](backlog-of-a-freeze.md) | Why a freeze makes other keys late, and how soon maps show a takeover |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Throughput before and after the fixes in bugs/ |
 | [assumptions](assumptions.md) | Which bugs no server can prevent, and the attempt to break each argument |
 | [changed-tests](changed-tests.md) | Which changed tests were looser, and how each was restored |

@@ -70,7 +70,7 @@ Earlier that day, nearly the same code had 3 and 3 late windows at a million on 
 - **Below a million, late windows follow what the host withholds.** The floor loses less, but its generator has 11 threads and its runs are short. Measure next on a disk that is a device.
 - **That is not the only limit.** With 7 generator threads almost nothing was withheld, and 1.1 million still had three late windows, with single seconds of 45 and 22 ms. That run was not traced.
 - **For pooled clients the freeze does matter.** Its second had a p99 of 23 to 42 ms in all four runs, on slots that had not moved. In a trace at 550,000, two or three nodes were behind for 0.3 to 0.9 s, from when clients timed out.
-  Our guess is that the heirs get a quarter of a second's backlog at once, and have little room to work it off.
+  Our guess was that the heirs get a quarter of a second's backlog at once, and have little room to work it off. [A later trace](backlog-of-a-freeze.md) bore that out.
 
 ## Wrong guesses
 
