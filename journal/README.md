@@ -189,6 +189,7 @@ Read these first, in order.
 | [recorded-check-of-a858e1ad](recorded-check-of-a858e1ad.md) | The same for bridges, shared connections and the archive |
 | [recorded-check-of-9cc010f9](recorded-check-of-9cc010f9.md) | An earlier such check |
 | [recorded-check-of-briefings](recorded-check-of-briefings.md) | The same for briefings, the disk's path, the feed and the standby |
+| [recorded-check-of-0.5.0](recorded-check-of-0.5.0.md) | The same for stopped and wrong clocks, zones, one copy, buckets, delays and users, and on the release |
 | [checks-of-changed-tests](checks-of-changed-tests.md) | Whether each changed test is as strict as before |
 | [outside-check](outside-check.md) | Checking the promises with no code in common, and each run's results |
 | [generating-load](generating-load.md) | Load that measures the server and not the generator |

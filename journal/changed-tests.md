@@ -292,3 +292,5 @@ That model read these as they came.
 | The drills `given-up-writes` and `stopped-clock` | Stricter: three more scenes, after the old ones. |
 | `a_read_that_waits_its_turn…`, now two tests of the simulator | Stricter, since the old one was ignored. It allows 10% over today's bytes, where the old one allowed 7%. By [B660's figures](bugs/B660-queued-member-lags.md) the first fails without C67 or without the fix, and the second notices only the fix. |
 | `a_relays_load_follows_its_clients…` | Stricter: the same two bounds, with time passing, and one more. |
+| The tests of the archive, the feed and the standby | As strict. Their clients now use a gateway, since a node that is replaced on busy cores closes its own connections. No assertion, fault or time has changed. Two new tests pause a writer at the exact request. |
+| `drills/history.rs`, `copies/zones.rs`, `steering` | Stricter: they only gain scenes and tests. |
