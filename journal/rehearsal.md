@@ -1,5 +1,7 @@
 # A rehearsal for the second run at full size
 
+[The run itself](second-run-at-full-size.md) came later.
+
 ## The question
 
 [The first run](where-the-time-goes.md) failed 2.6% of its requests. Planned heirs, bridges, shared links, faster moves and [steadier relays](hot-keys.md#relays-on-slow-machines) have landed since, and none has run on separate machines.

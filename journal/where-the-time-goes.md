@@ -1,6 +1,6 @@
 # Where the time goes at full size
 
-This is the first run. [A later rehearsal](rehearsal.md) has the table after the fixes that it led to.
+This is the first run. [A rehearsal](rehearsal.md) and [the second run](second-run-at-full-size.md) have the table after the fixes that it led to.
 
 ## The question
 

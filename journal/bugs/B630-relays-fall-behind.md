@@ -11,4 +11,4 @@ Every relayed write waited for the slowest relay's word. At that latency, a conn
 
 **Tests.** The drill `relays`, whose sabotage is M41; unit tests in `planner/relays.rs`, `demand.rs`, `shedding.rs` and `client/output.rs`. `tenure-sim evening --hot-rate` shows the whole.
 
-**What the fix lacks.** It has run only [at a quarter of full size](../rehearsal.md#what-it-shows), where the relays held. A hot key's owner may still be a slow machine.
+**What the fix lacks.** [At a quarter of full size](../rehearsal.md#what-it-shows) the relays held. [At full size](../second-run-at-full-size.md#what-it-shows) the quiet peak needed none, and they changed 12 to 48 times after the faults. A hot key's owner may still be a slow machine.

@@ -23,6 +23,7 @@ The evening is `tenure-sim evening --weight 10 --load 10 --hot-rate 48000 --pati
 
 **At full size,** one outage ran without the fix and one with it, and with other fixes. Live nodes were found silent 37 and 13 times, and lost 1,271 and 832 partitions so.
 But the machines were calmer the second time, by about as much: packets were 150 ms late 421 and 167 times. Another 679 and 394 takeovers were of marked or named seats, which M47 does not touch.
+A third outage, with the fix and half the rate, had 20 such spells and 1,229 takeovers. [The table](../second-run-at-full-size.md#why-live-nodes-are-taken-over) has all three.
 
 **What is left.** We did not trace the 13. The worst machines may have reads of 200 ms so often that they seldom get grace, and a machine's first hold-up gets none.
 
