@@ -95,6 +95,44 @@ The archiver took 37 s of CPU for 6.5 GB. The host withheld 30 s of CPU in that 
 
 **Not measured:** what the archiver costs the rate that an evening holds, and a distant object store.
 
+## Why holds ended
+
+[B680](bugs/B680-gaps-at-full-rate.md) was traced at a quarter of its size, with the same ratio of writes to pool: 500,000 keys of 1 KB in 64 partitions, and a peak of 25,000 writes and as many reads a second.
+One node became two and then four, with the kill, the freeze and the shrink, after a flood of 8 s. Nodes, load and archiver shared five cores, with the dev profile and all data in RAM. The host withheld up to a third of the CPU time, so every run was late, and counts vary with that.
+
+[A log line](../experiments/why-holds-end.patch) at each cause gave 170 endings, and 20 gaps:
+
+| What was ended | For a member that was tight or starved | For the worker's limit |
+|---|---|---|
+| A new owner's five seconds of keeping everything | 75 | 63 |
+| The archiver's own hold | 28 | 4 |
+
+**Wrong guesses.** The limit was thought too small, and moves were thought to outrun the archiver. But it had reached every new owner before anything was ended there.
+Its holds kept 1 to 11 segments, and no put was waiting when any of those 32 ended. The limit was used up by new owners, which kept their cycles' old victims.
+
+The trace also showed holds whose reader had been silent for nearly a second, in busy partitions. A long reply was followed by a pause of 100 ms, whose short reply was followed by a whole second. The pause now follows the log's rate.
+
+| Build, one run each | Gaps | Seconds uncovered |
+|---|---|---|
+| Before | 20 | 10 |
+| H23, but a hold still ends on any short member | 4 | 1 |
+| H22 alone. The host was at its slowest, and the run was cut off during its final check. | 5 | 6 |
+| Both | 0, and no hold was ended | 0 |
+| Both, even intervals, and a starved member that is not tight ends no hold: as released | 0 | 0 |
+
+The even intervals were not measured by themselves.
+
+| Other options | Why not |
+|---|---|
+| A higher limit | It ended 4 holds of 32. |
+| End a hold only once puts wait | They would then have waited for a reader. And they also wait where ending a hold gains them nothing. |
+| The cleaner spares unread segments | A stalled reader would then keep garbage that no limit counts. |
+| The first reader always ends a new owner's wait | A rewind beside the archiver would meet gaps in a pool with plenty of room. |
+
+The drill `late-reader` notices H23's sabotage at its fourth seed. H22 has only unit tests, since no drill keeps a member tight without exhausting it.
+
+An independent acceptance script passed three times of three after these changes. It rewinds about 31,800 strings, fields and members under load, after two kills of nodes and one of the archiver.
+
 ## Two quick moves
 
 The test that kills archivers while nodes fail left a second uncovered in 3 of 9 runs on busy cores. Each time, a takeover had been followed within 0.6 s by a move that evened the fleet.

@@ -69,11 +69,64 @@ Each run has joins and a kill in both clusters, and kills the archiver and both 
 | 300 s | Not in the 480 s allowed: 33 s behind after 470 s | | Not reached |
 
 The cores were full. While both followers caught up, the first cluster and its gateway took 2.0 of them, the load and the consumer 0.5, the feed 0.4, the standby's cluster 0.7, and its writer 0.24. The standby then gained only 0.2 s in a second, and about 0.9 s once the feed was level.
-**So a break of five minutes at this rate has not been checked to its end.** It needs more cores.
 
-The six tests of real processes ran 20 times, 24 at once on four cores, and the archive's seven likewise. One run of each failed: the node that served the test's own client was taken for silent and replaced, which closed that connection.
+## Catching up
+
+The cores were only part of it. A round ended with each fetch of a few commits, and at 128 MiB of all that it had been given, since a value kept its whole block in memory.
+So after a break, the standby's cluster was sent most writes again, at the price of live ones.
+
+| Option | Why not, or why |
+|---|---|
+| Write partitions side by side | Sixteen jobs did so already. |
+| Read the next round while one is written | It saves no work, and the cores were full. It would help where few keys repeat. Not built. |
+| Copy values out of their blocks, count only the last states, and go on while the archive has more | **Chosen.** A round still ends once it has taken 2 GiB, so that a kill loses little and the lag is seen to fall. |
+
+Two runs with a break of 300 s, on five cores that compilers and tests shared, while the host withheld up to a third of the time:
+
+| Writes a second that the load reached | Caught up in | Then behind by | Missed, out of order, or different | Gaps |
+|---|---|---|---|---|
+| 88,900 | 114 s | 5.6 to 9.5 s | None of 48 million | 0 |
+| 72,000 | 96 s | 2.4 to 5.3 s | None of 37 million | 0 |
+
+**Both fail the script's limit of 5 s, and neither reached 100,000 a second.** The old build was not run beside them, so they do not show how much the change gains by itself.
+The writer took 443 MB early in the first catching up. Its one thread that merges is now the limit, mostly in cache misses on keys.
+The script's 400,000 keys fit in one round, which is the best case. `--keys` sets more, and has not been run.
+
+## Breaking the rules
+
+H19 is broken by the archive's model. The simulator does not run the tools, so H17, H18 and H20 were broken by [a patch](../experiments/break-the-followers.patch), for the tests of real processes.
+
+| Broken | Noticed by the earlier tests, in two runs | By the two new ones, in one |
+|---|---|---|
+| H17: the cursor is saved without waiting for the reader | Both | |
+| H18: a slot is written key by key | Both | |
+| H18: the next writer ignores an unfinished round | Neither | Yes |
+| H20: a writer does not check that the state names it | Neither | Yes |
+| H20: a new writer ends no fence's version | Neither | Yes |
+
+A writer that is paused at random is nearly always asleep between requests. The new tests hold a chosen request in a relay. Each passed 20 times of 20 on busy cores.
+
+## The test that failed once in 20
+
+The tests of real processes had run 20 times, 24 at once on four cores, and one run of the feed's and standby's tests and one of the archive's had failed. The node that served the test's own client was taken for silent and replaced, and so closed its connections, [as it must](../docs/internals/connections.md).
+The tests were wrong to count on an any-key port. Their clients now use a gateway, with the same assertions and faults.
+
+A repeat of that overload was stopped early, since the machine was far slower still. 76 runs passed, and no connection was closed. The other 41 that had begun were cut off, many of them after 240 s. Two failed:
+one in `init`, which a memory node did not answer in time, and one whose rewind exited before it wrote. That rewind's only `--cluster` node had just been declared dead; its error was not kept, so this is not traced.
+The five slowest tests then passed once each, three at a time.
 
 ## Not done: one mechanism
 
-`export --follow` still reads the stored feed (S40). That feed survives any move, while the log can have a gap. After one, an export would have to find the keys that were deleted meanwhile, and Valkey without a cluster cannot list one partition's.
-So serving it from the log needs either that listing or a weaker promise. It is now only the way to leave for another server, and the manual sends standbys here.
+`export --follow` still reads the stored feed (S40). It is now only the way to leave for another server, and the manual sends standbys here.
+
+Serving it from the log would take:
+
+- a reader for each node, as the archiver has, which gives the export the names of changed keys. The export's reading and writing of those can stay;
+- an answer to gaps. The stored feed survives any move, and has room for 8 MiB of names in a partition, while the log must keep whole values. After a gap, an export would have to find the keys that were deleted meanwhile, and [pruning a destination has lost data before](export.md#why-it-was-dropped). So a gap should end the export, as it does now;
+- then deleting the store's feed, its drill, and its part in each batch. Owners must still clear away the feeds that earlier releases have left, and serve or clearly refuse an earlier release's export.
+
+What must hold first:
+
+1. Evenings at full rate and full size leave no gap, many times over. Otherwise a long export would end more often than it does now.
+2. A first copy at `--rate` can run beside the reading of the logs without one.
+3. The log tells which writes no command caused, as the feed does for hashes whose fields expire (S49), or the export is shown to be right without that.

@@ -20,7 +20,7 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B631](B631-no-moves-under-overload.md) | An overloaded, uneven fleet is not levelled | Fixed, except near full capacity |
 | [B632](B632-moves-take-a-minute.md) | At full size, a doubling takes over 20 s, and a shrink up to 90 | Now 8 and 9 s. The aim is 3 |
 | [B675](B675-live-nodes-are-taken-over.md) | On rented machines, live nodes are taken over | Fixed in the simulator. It still happens at full size |
-| [B680](B680-gaps-at-full-rate.md) | Heavy writes leave gaps in the archive | Not traced |
+| [B680](B680-gaps-at-full-rate.md) | Heavy writes leave gaps in the archive | Three causes fixed. A flood into a small pool can still do it |
 | [B690](B690-full-pool-stops-taking-expire.md) | A full pool can stop taking `EXPIRE` for good | Traced. No small change cures it |
 | [B790](B790-a-busy-connection-falls-behind.md) | Where reads are slow, a busy connection falls behind | Known by arithmetic |
 | [B791](B791-marked-partitions-wait.md) | After a zone's loss under load, a few partitions stay unserved for up to 27 s | Known from the code, and not traced |
