@@ -18,3 +18,6 @@
 | The front checks its clock before an excused write leaves | A pause can come between the check and the sending. It also holds a whole channel up for one client. |
 | Every excused write is doubted | A half-closed write would no longer outlast a slow owner (B145). |
 | No half-close is excused | `nc -N` could never write. |
+
+The fix hid the sabotage `S23`, and so failed the simulator's quick set: that drill's gateway now finds its pause. The drill is unchanged, and `S291` is broken with `S23`, as its cover.
+Six seeds of six notice both together, and none of six notices `S291` alone.

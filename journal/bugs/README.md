@@ -22,6 +22,7 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B675](B675-live-nodes-are-taken-over.md) | On rented machines, live nodes are taken over | Fixed in the simulator. It still happens at full size |
 | [B680](B680-gaps-at-full-rate.md) | Heavy writes leave gaps in the archive | Three causes fixed. A flood into a small pool can still do it |
 | [B690](B690-full-pool-stops-taking-expire.md) | A full pool can stop taking `EXPIRE` for good | Traced. No small change cures it |
+| [B752](B752-woken-owner-misdates-writes.md) | A rewind keeps writes that a woken owner dated too early, if their partition moves before they are read | Known from the code. The rest is fixed |
 | [B790](B790-a-busy-connection-falls-behind.md) | Where reads are slow, a busy connection falls behind | Known by arithmetic |
 | [B791](B791-marked-partitions-wait.md) | After a zone's loss under load, a few partitions stay unserved for up to 27 s | Known from the code, and not traced |
 | [B792](B792-relief-never-rests.md) | On uneven machines, partitions move all the time | Not traced |
@@ -276,7 +277,6 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B721](B721-guard-assumed-no-change-of-owner.md) | The guard of B147 assumed that no partition changes hands |
 | [B750](B750-woken-front-meets-new-owner.md) | A woken machine sent a write that was given up to an owner that never saw it fall silent |
 | [B751](B751-woken-owner-swaps-writes.md) | A woken owner ran a write that was given up behind its client's later one |
-| [B752](B752-woken-owner-misdates-writes.md) | A woken owner dated writes too early, so a rewind kept them |
 | [B753](B753-straddling-poll-hides-pause.md) | A poll that straddled a pause hid it |
 | [B754](B754-woken-node-tells-its-gateway.md) | A woken node told its gateway that no time had passed |
 | [No number](long-reply-is-copied-in-one-turn.md) | A write's long reply is copied in one turn |

@@ -36,7 +36,7 @@ from pathlib import Path
 from harness.libraries import PROJECT, TARGET
 
 PORT = int(os.environ.get("KNOWN_BUGS_PORTS", "24000-24999").split("-")[0])
-SOURCES = [f"10.77.0.{n}" for n in range(200, 208)]
+SOURCES = [f"10.61.0.{n}" for n in range(200, 208)]
 # Many hasty clients, and fronts that often start beside a frozen memory node. A TLS handshake would hold a first write back.
 LATE_WRITES = dict(
     tls=0,
@@ -67,7 +67,7 @@ class Host:
     """One machine: a namespace, and the one node in it."""
 
     def __init__(self, world: World, name: str, number: int) -> None:
-        self.world, self.name, self.ip = world, name, f"10.77.0.{number}"
+        self.world, self.name, self.ip = world, name, f"10.61.0.{number}"
         self.space, self.address = f"{world.hub}-{name}", f"{self.ip}:{PORT}"
         self.process: subprocess.Popen[bytes] | None = None
         self.frozen = self.sick = self.leaving = False
