@@ -294,3 +294,4 @@ That model read these as they came.
 | `a_relays_load_follows_its_clients…` | Stricter: the same two bounds, with time passing, and one more. |
 | The tests of the archive, the feed and the standby | As strict. Their clients now use a gateway, since a node that is replaced on busy cores closes its own connections. No assertion, fault or time has changed. Two new tests pause a writer at the exact request. |
 | `drills/history.rs`, `copies/zones.rs`, `steering` | Stricter: they only gain scenes and tests. |
+| The sabotage `S23`, which now also breaks S291 | **Looser,** though its drill is unchanged. S291 now stops that drill's late write too, so the simulator would not notice if S23 alone were lost. Nobody has shown that S291 alone leaves the drill passing. S23 needs a scene in which no clock shows the pause. |

@@ -1,7 +1,8 @@
 # An independent check of recorded requests, before release 0.5.0
 
 A model that wrote none of the product ran it on 673f9e95, and on each change after that. It aimed at what [the last check](recorded-check-of-briefings.md) had left out:
-wrong clocks, one copy, zones, buckets, a delayed standby, users, and machines that are paused with their clocks stopped. **Only the last of those broke a promise,** in five ways.
+wrong clocks, one copy, zones, buckets, a delayed standby, users, and machines that are paused with their clocks stopped. **Only the last of those gave wrong answers,** in five ways.
+On [the release's build](#on-the-release), every answer was right, and one load of fourteen failed because a tool exited.
 
 ## Finds
 
@@ -42,9 +43,35 @@ Two smaller things came of wrong clocks, and the design allows both.
 
 A client's record cannot show that no value is copied, that other keys are unaffected, or that a client's memory is bounded. Full disks, and Google's and Azure's stores, were not exercised.
 
+## On the release
+
+The build was 61f27a33, installed from git, which has the last change of the product. Five loads ran at once for six minutes, on 16 cores that CI shared, with data on disk.
+An event is the start or end of a fault. A wait of – was under 2 s.
+
+| Load | Seed | Requests | Unknown | Events | Longest wait | Result |
+|---|---|---|---|---|---|---|
+| `storm`, with TLS and a gateway | 203 | 1,769,171 | 5,927 | 290 | 2.0 s | Right |
+| `storm cross=1` | 207 | 431,349 | 3,060 | 465 | 4.0 s | Right, with 687 writes abandoned |
+| `woken` | 206 | 317,829 | 4,188 | 906 | 3.8 s | Right, with 1,581 abandoned |
+| `handovers`, with two gateways | 213 | 544,394 | 2,717 | 320 | 3.3 s | Right, with 1,528 handovers and 4,211 batches bridged |
+| `stutters`, with old and empty disks among its faults | 214 | 212,073 | 386 | 239 | – | Right, with 4,295 bridged |
+| `zones` | 201 | 1,972,767 | 14,668 | 135 | – | Right, with 4,505 bridged |
+| `storm` with relays, which changed 23 times; 38 million more requests for the hot key | 204 | 132,967 | 115 | 116 | 2.7 s | Right |
+| `wrong_clock` | 205 | 373,262 | 451 | 189 | – | Right |
+| `storm copies=1`, with only compute nodes failing | 202 | 905,986 | 1,002 | 96 | – | Right |
+| All nine | | 6,659,798 | 32,514 | 2,756 | 4.0 s | Every group had a valid order |
+
+| Other load | Result |
+|---|---|
+| `rolling`, from 513b6629, back and up again | 781,329 audited answers and 640,971 through gateways, with 9 faults. The longest wait was 1.7 s. Right. |
+| `feeds --bucket`, seed 209 | 10,315 steps through 17 faults and a gap. 4,693 were compared in the feed, with 1,399 reads of the standby. Right. |
+| `rewinds`, seed 212 | 79,242 steps through 10 faults, and 20 rewinds. Right. |
+| `torn_cluster` | 135 cuts and 15 backups. Right. |
+| `delays`, seed 211 | **Failed:** one `tenure standby` exited 1 soon after its start ([B755](bugs/B755-standby-exits-at-its-start.md)). Two shorter runs, made to get its log, did not show that. They had 20,201 steps and 28 faults. |
+
 ## Before the last change
 
-Two or three loads shared five cores of a busy machine, with data on disk. An event is the start or end of a fault. A wait of – was under 2 s.
+Two or three loads shared five cores of a busy machine, with data on disk.
 
 | Build | Load | Seed | Requests | Unknown | Events | Longest wait | Result |
 |---|---|---|---|---|---|---|---|
