@@ -110,3 +110,11 @@ Seed 35 of `handovers` had 16 groups with no valid order, of which the load prin
 |---|---|---|
 | Any value over the limit is an error | 610,741 | 3 of 3,761. Two had a conditional write of such a value, whose condition failed first. The third stopped at a failed `MSETNX` too, whose second value was not printed, and has an order if that reply is allowed. |
 | The condition comes first | 566,097 | 0 of 4,139 |
+
+## The release itself
+
+`cargo install --locked --git` built 61f27a33 from a git URL, and that build ran the last check above. The pools and backups of 513b6629, with one copy and with two, are now fixtures that CI opens and migrates.
+The fixtures of 0.5.0 were written by a build from just before it, with the same formats. Neither has a write that is only in a side log.
+
+The outside scripts of B521 to B529 passed once each. With their controls, B521 to B528 passed, and B529's failed once in 22 ([B810](bugs/B810-roomy-pool-says-it-is-full.md)).
+B529's own pass is weak: the pool took one more write after it had refused one.

@@ -19,5 +19,5 @@
 | Every excused write is doubted | A half-closed write would no longer outlast a slow owner (B145). |
 | No half-close is excused | `nc -N` could never write. |
 
-The fix hid the sabotage `S23`, and so failed the simulator's quick set: that drill's gateway now finds its pause. The drill is unchanged, and `S291` is broken with `S23`, as its cover.
-Six seeds of six notice both together, and none of six notices `S291` alone.
+The fix hid the sabotage `S23`, and so failed the simulator's quick set: that drill's gateway now finds its pause. Breaking `S291` with it was tried first, and judged looser.
+So the drill now begins with one write through the gateway, after which its channel is not new. `S23` alone is caught again, by seed 0.

@@ -24,6 +24,7 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B690](B690-full-pool-stops-taking-expire.md) | A full pool can stop taking `EXPIRE` for good | Traced. No small change cures it |
 | [B752](B752-woken-owner-misdates-writes.md) | A rewind keeps writes that a woken owner dated too early, if their partition moves before they are read | Known from the code. The rest is fixed |
 | [B755](B755-standby-exits-at-its-start.md) | `tenure standby` exited within seconds of its start, beside a killed node | Seen once, and not traced |
+| [B810](B810-roomy-pool-says-it-is-full.md) | A nearly empty pool once answered `OOM` | Not traced |
 | [B790](B790-a-busy-connection-falls-behind.md) | Where reads are slow, a busy connection falls behind | Known by arithmetic |
 | [B791](B791-marked-partitions-wait.md) | After a zone's loss under load, a few partitions stay unserved for up to 27 s | Known from the code, and not traced |
 | [B792](B792-relief-never-rests.md) | On uneven machines, partitions move all the time | Not traced |

@@ -157,7 +157,6 @@ fn cover_of(rule: &str) -> Option<&'static str> {
         "S7.victim" => Some("S8.replay"),
         "C14.ignored" => Some("C14.counts"),
         "C3.look" => Some("C15"),
-        "S23" => Some("S291"),
         _ => None,
     }
 }

@@ -34,6 +34,9 @@ pub async fn keep_order(cluster: &Rc<Cluster>, starves: bool) -> Result<(), Stri
         sleep(TIME_OUT).await;
     }
     tell_of_its_death(&script).await?;
+    // A new channel's first write has the gateway check its clock (S290), and S23 must hold without that.
+    sleep(TIME_OUT).await;
+    send(&mut client, &gateway, &["SET key 0"]).await;
     for _ in 0..ROUNDS {
         time_out_and_resend(world, &gateway)
             .await
