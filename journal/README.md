@@ -119,6 +119,7 @@ Read these first, in order.
 | [flat-syncs](flat-syncs.md) | What the disk costs a request's tail |
 | [widest-gaps](widest-gaps.md) | CPU a request beside Valkey, for each kind of request |
 | [figures-of-0.4.0](figures-of-0.4.0.md) | The release's runs, and how far hosts move them |
+| [figures-of-0.5.0](figures-of-0.5.0.md) | The release's runs, and the rate at which the evening holds |
 | [limits-of-the-fleet](limits-of-the-fleet.md) | What limits twelve nodes on one machine |
 | [standing-still](standing-still.md) | When partitions move |
 | [receivers-set-the-pace](receivers-set-the-pace.md) | Who starts a move, and stopping for one commit |
