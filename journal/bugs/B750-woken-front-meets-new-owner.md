@@ -21,3 +21,5 @@
 
 The fix hid the sabotage `S23`, and so failed the simulator's quick set: that drill's gateway now finds its pause. Breaking `S291` with it was tried first, and judged looser.
 So the drill now begins with one write through the gateway, after which its channel is not new. `S23` alone is caught again, by seed 0.
+
+It also broke the set-up of B540's guard, every time. That withheld all of an owner's replies from a gateway's first write, which now waits for one. The guard makes another write first.

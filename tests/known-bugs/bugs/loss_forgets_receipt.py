@@ -6,7 +6,7 @@ Right: it has run once. --control: nothing rots, and no loss is accepted.
 
 import signal
 
-from harness.checks import judge, wait_for
+from harness.checks import expect, judge, wait_for
 from harness.cluster import Cluster
 from harness.network import free_address
 from harness.protocol import Connection
@@ -24,6 +24,8 @@ def case(lab, control):
     cluster.settle()
     gateway = cluster.start_gateway()
     client = Connection(gateway.listen, 40)
+    # A channel's first write runs only once its gateway has heard a question from the owner (S290).
+    expect(client.call("SET", "other", "value"), "OK", "a first write")
     proxy.replies.clear()
     client.send([("INCRBY", "key", STEP)])
     wait_for(lambda: Connection(owner.any_key).call("GET", "key") == b"%d" % STEP, "the write is saved")
