@@ -295,5 +295,6 @@ That model read these as they came.
 | The tests of the archive, the feed and the standby | As strict. Their clients now use a gateway, since a node that is replaced on busy cores closes its own connections. No assertion, fault or time has changed. Two new tests pause a writer at the exact request. |
 | `drills/history.rs`, `copies/zones.rs`, `steering` | Stricter: they only gain scenes and tests. |
 | The sabotage `S23`, and the drills `behind-a-gateway` and `starved-gateway` | As strict for S23, as judged by a model. The first form, which broke S291 together with S23, was looser, and is withdrawn. The drills now wait 200 ms and write once through the gateway, and no assertion, fault or round has changed. S23 alone is caught by 9 of seeds 0 to 9, and S24, S25 and S44 by seed 0. Seed 0 passes with S290 and S291 both broken, so S23 suffices there. One case has moved: the first round no longer has a channel's first write. `given-up-writes` has that at a suspended gateway, and catches S290 and S291 each alone, but its later write goes to the owner. No scene now sends both writes through a gateway that has never written. |
+| The guard `loss_forgets_receipt` (B540) | As strict, as judged by a model. It now writes another key before the owner's replies are withheld, since a channel's first write needs a round trip (S290). The faults and the final check are unchanged. In one run each, the last release applied the increment twice, and the fixed build once. The repeated write is no longer its channel's first, which B540 does not depend on. |
 
 Another model read that one's own changes to `loads/feeds.py`, `loads/storm.py`, `loads/record` and `skewed_clock.c`. They add options, and are as strict without them.
