@@ -23,3 +23,4 @@ The fix hid the sabotage `S23`, and so failed the simulator's quick set: that dr
 So the drill now begins with one write through the gateway, after which its channel is not new. `S23` alone is caught again, by seed 0.
 
 It also broke the set-up of B540's guard, every time. That withheld all of an owner's replies from a gateway's first write, which now waits for one. The guard makes another write first.
+That form passed 29 runs of 30 on busy cores. The other failed in the same set-up, as did one of six with 513b6629, and was not traced.
