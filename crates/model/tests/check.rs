@@ -9,6 +9,7 @@ use tenure_model::bridges::{self, Bridges};
 use tenure_model::erasing::{self, Erasing};
 use tenure_model::freeing::{self, Freeing, INTACT};
 use tenure_model::moves::{self, Moves};
+use tenure_model::rivals::{self, Away, Rivals};
 use tenure_model::runs::{self, Runs};
 use tenure_model::seats::{self, DURABLE, FRESH, Seats, Suspension};
 
@@ -243,5 +244,23 @@ fn a_disk_is_erased_safely_and_only_by_all_its_rules() {
     assert_breaks(Erasing { flaw: Some(IdleRunStaysOpen) }, erasing::WARNED);
     for flaw in [ErasesUncompared, ErasesUnchecked] {
         assert_breaks(Erasing { flaw: Some(flaw) }, erasing::SOMEWHERE);
+    }
+}
+
+#[test]
+fn a_race_of_heirs_ends_with_an_owner() {
+    for away in [Away::None, Away::Known, Away::Later] {
+        assert_holds(Rivals { away, flaw: None });
+    }
+}
+
+#[test]
+fn every_rule_for_rivals_is_needed() {
+    use rivals::Flaw::*;
+    assert_breaks(Rivals { away: Away::Known, flaw: Some(AnyOrder) }, rivals::NO_SPLIT);
+    assert_breaks(Rivals { away: Away::None, flaw: Some(NobodyDefers) }, rivals::FEW_ROUNDS);
+    for away in [Away::None, Away::Later] {
+        assert_breaks(Rivals { away, flaw: Some(NobodyMends) }, rivals::OWNED);
+        assert_breaks(Rivals { away, flaw: Some(AllMend) }, rivals::FEW_ROUNDS);
     }
 }
