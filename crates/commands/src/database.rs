@@ -21,6 +21,9 @@ const CATALOG: &[u8] = b"\xffdb{16}\xffcatalog";
 /// With a number and a closing brace, it begins the cluster's other keys.
 const OWN: &[u8] = b"\xfftenure{";
 const FLUSH: &str = "flush";
+const WAY: &str = "via";
+/// Of a node's id, which is random. With more, the key would be too long for the smallest pools.
+const WAY_DIGITS: usize = 12;
 /// Goes before a name of database 0 that would pass for another key. It has no brace, so the name keeps its slot.
 const ESCAPE: &[u8] = b"\xffdb0\xff";
 
@@ -112,6 +115,16 @@ impl Database {
 
     pub(crate) fn is_flush_key(stored: &[u8]) -> bool {
         Database::of(stored).0 == Database::SYSTEM && stored.ends_with(FLUSH.as_bytes())
+    }
+
+    /// S320: a `WATCH` that names this last came through that node. No client can name it, and nothing is stored there.
+    pub fn way_key(slot: u16, node: u128) -> Bytes {
+        Database::own_key(tag_of(slot), &format!("{WAY}{:0WAY_DIGITS$x}", node % (1 << (4 * WAY_DIGITS))))
+    }
+
+    pub fn is_way_key(stored: &[u8]) -> bool {
+        Database::of(stored).0 == Database::SYSTEM
+            && stored[..stored.len().saturating_sub(WAY_DIGITS)].ends_with(WAY.as_bytes())
     }
 
     /// One of the cluster's own keys, in the slot of the hash tag `tag`.

@@ -1,11 +1,13 @@
 //! Applying work to its keys, in slices if it is long.
 
 use bytes::BytesMut;
-use tenure_commands::{Call, Keyspace, Messenger, Sequence, Stopped, answer_time, has_expired_fields};
+use tenure_commands::{
+    Call, Database, Keyspace, Messenger, Sequence, Stopped, answer_time, has_expired_fields,
+};
 use tenure_host::hooks;
 use tenure_orders::news::postscript;
 use tenure_orders::{Escorted, Question, Step, Trailer, Transaction, Work};
-use tenure_resp::{Reply, Request};
+use tenure_resp::{Reply, Request, key_slot};
 use tenure_scripts::Run;
 
 use crate::keyspace::{StoreKeys, seed};
@@ -92,6 +94,10 @@ pub fn execute(
                     .flat_map(|key| keys.keys.version(key).to_le_bytes())
                     .collect::<Vec<_>>(),
             );
+            let last = watch.key_count() - 1;
+            if Database::is_way_key(watch.key(last)) && !hooks::sabotaged("S320") {
+                keys.keys.watch_by_way(key_slot(watch.key(last)), last);
+            }
         }
         Work::Listing(_) | Work::Listening(_) => {
             unreachable!("work that has no key is not given to the store")

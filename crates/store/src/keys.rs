@@ -282,17 +282,26 @@ impl Keys<'_> {
         self.version_in(&mut self.versions.borrow_mut().loading, key) ^ u128::from(self.listings) << 64
     }
 
+    /// S320. The key `way` stands for the node through which those before it are watched. If one of those is written, the
+    /// versions end that the slot's other ways have now. All must have been asked for their [versions](Self::version).
+    pub fn watch_by_way(&self, slot: u16, way: usize) {
+        // Without an identity, its own transaction fails. The others' must still.
+        let (identity, keys) =
+            (self.identity(way).unwrap_or_default(), (0..way).map(|key| self.identity(key)));
+        self.versions.borrow_mut().watched.watch_by_way(slot, identity, keys);
+    }
+
     fn version_in(&self, versions: &mut Table, key: usize) -> u128 {
-        let first = self.first(key);
-        let identity = self
-            .stored
-            .get(first)
-            .and_then(|stored| stored.identity)
-            .filter(|_| matches!(self.changes[first], Change::None | Change::Expired));
         if key == 0 {
             versions.age();
         }
-        versions.of(identity)
+        versions.of(self.identity(key))
+    }
+
+    fn identity(&self, key: usize) -> Option<u64> {
+        let first = self.first(key);
+        let identity = self.stored.get(first).and_then(|stored| stored.identity);
+        identity.filter(|_| matches!(self.changes[first], Change::None | Change::Expired))
     }
 
     #[inline]

@@ -7,16 +7,21 @@
 //! S70. Some libraries send `EXEC` on whichever connection is the slot's by then, and say nothing. No node can tell that from
 //! a transaction that was never watched. So only those that are known not to may watch, and clients whose name begins with
 //! `watch:`. That declares that each transaction has exactly one `WATCH`, so one that has none is known to have lost it.
+//!
+//! S320. On the cluster port, that one may be a watch which the client abandoned, while the one that it means is at another
+//! node. No node can tell whose that is. So a transaction also fails if a key of its slot has been watched through another
+//! node since, and then written. The owner sees to that, by the version of a key that stands for this node: its **way**.
 
 use std::rc::Rc;
 
 use bytes::{Buf, Bytes};
-use tenure_commands::Call;
+use tenure_commands::{Call, Database};
 use tenure_host::hooks;
+use tenure_resp::Request;
 
 use super::common::{OK, Replied, cross_slot};
 use super::keyed;
-use crate::client::{Connection, Pending, Session};
+use crate::client::{Connection, Pending, Port, Session};
 use crate::fate::Fate;
 use crate::replies::refuse;
 use crate::routing::{MALFORMED_REPLY, ask};
@@ -60,6 +65,7 @@ pub fn spoil(connection: &Connection) {
 
 pub async fn watch(front: &Rc<Front>, connection: &Connection, call: &Call) -> Replied {
     let slot = call.slot().inspect_err(|_| spoil(connection)).map_err(|_| cross_slot(front, connection))?;
+    let call = &with_way(front, connection, slot, call);
     let (ticket, work) = (connection.last_ticket(), Work::Versions(Box::new(call.clone())));
     let outcome = match keyed::refusal(front, connection, slot, ticket, &work) {
         Some(refusal) => Err(refusal),
@@ -76,6 +82,17 @@ pub async fn watch(front: &Rc<Front>, connection: &Connection, call: &Call) -> R
         spoil(connection);
     }
     Err(if keyed::is_refusal(&error) { refuse(front, connection, slot, ticket, &work, error) } else { error })
+}
+
+/// S320. Only a cluster client has several connections for one slot, and a numbered database is the same on all of them.
+fn with_way(front: &Front, connection: &Connection, slot: u16, call: &Call) -> Call {
+    let session = connection.session.borrow();
+    if connection.port != Port::Cluster || !session.always_watches() || session.has_selected() {
+        return call.clone();
+    }
+    let way = Database::way_key(slot, front.config.id.0);
+    let words = Vec::from_iter(call.request().arguments_from(0).chain([&way[..]]));
+    Call::new(Request::from_arguments(&words)).expect("WATCH takes any keys")
 }
 
 async fn add(

@@ -41,6 +41,31 @@ fn a_transaction_commits_only_after_exactly_one_watch() {
     }
 }
 
+/// S320.
+#[test]
+fn a_watch_that_was_abandoned_at_one_node_does_not_stand_in_for_one_at_another() {
+    let mut cluster = Cluster::start(1, 1);
+    let mut rival = Wire::connect(cluster.add_with_port("--any-key-listen").1);
+    cluster.wait_until_all_have_slots();
+    assert_eq!(rival.call("SET {trip}other 1"), ok());
+    let mut has_committed = |nodes: [usize; 2], has_rival: bool| {
+        let [mut first, mut second] = nodes.map(|node| cluster.connect(node));
+        for (wire, watch) in [(&mut first, "WATCH {trip}first"), (&mut second, "WATCH {trip}second")] {
+            // A connection that has listed keys is served them, as at a relay.
+            assert_eq!(wire.pipeline(&[NAME, "SCAN 0 MATCH {trip}*", watch]).unwrap()[2], ok());
+        }
+        if has_rival {
+            assert_eq!(rival.call("SET {trip}second rival"), ok());
+        }
+        first.pipeline(&["MULTI", "SET {trip}second mine", "EXEC"]).unwrap()[2].as_array().is_some()
+    };
+    for nodes in [[0, 1], [1, 0]] {
+        // A move also ends a watch.
+        eventually("a transaction with no rival commits", || has_committed(nodes, false));
+        assert!(!has_committed(nodes, true));
+    }
+}
+
 #[test]
 fn node_redis_needs_the_name_on_every_port() {
     let mut cluster = Cluster::start(1, 1);
