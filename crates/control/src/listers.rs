@@ -26,7 +26,7 @@ use crate::plan::log::PlanLog;
 use crate::shared::Shared;
 use crate::worker::{CellId, Identity, NodeId};
 
-/// A forgotten address matters only to a map from that many listers ago, all of whose addresses answer again.
+/// Beyond this the earliest are forgotten, so any address may have held the post.
 const MOST_ADDRESSES: usize = 1024;
 /// Of the lister's partitions. Any one will do, and some may be moving.
 const MOST_PROOFS: usize = 16;
@@ -43,6 +43,10 @@ pub struct Listers {
 impl Listers {
     pub fn has_address(&self, address: &str) -> bool {
         self.addresses.contains(&checksum(address.as_bytes()))
+    }
+
+    fn may_have_had(&self, address: &str) -> bool {
+        self.has_address(address) || self.addresses.len() == MOST_ADDRESSES
     }
 
     pub fn vacant(&self) -> Listers {
@@ -88,7 +92,7 @@ impl Checks {
 }
 
 async fn another_lists(pool: &Pool, log: &PlanLog, address: &str) -> bool {
-    let is_lister = || log.view().plan.listers.has_address(address);
+    let is_lister = || log.view().plan.listers.may_have_had(address);
     let check = async {
         let keepers = pool.board_members();
         let reads = keepers.iter().map(async |&keeper| log.catch_up(keeper).await.is_ok());
@@ -119,4 +123,22 @@ async fn is_held_by(pool: &Pool, partition: PartitionId, cell: CellId) -> bool {
 /// Ends as soon as `count` of the checks have held, so that a silent memory node delays nothing.
 async fn holds_for(count: usize, checks: impl Iterator<Item = impl Future<Output = bool>>) -> bool {
     FuturesUnordered::from_iter(checks).filter(|&held| future::ready(held)).take(count).count().await == count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::State;
+    use crate::worker::tests::worker;
+
+    #[test]
+    fn an_address_that_was_forgotten_still_lists() {
+        let (mut listers, mut identity) = (Listers::default(), worker(1, State::Active).identity);
+        for number in 0..=MOST_ADDRESSES {
+            identity.address = format!("n{number}:7000");
+            listers = listers.with_successor(&identity);
+            assert!(listers.may_have_had("n0:7000"));
+            assert_eq!(listers.may_have_had("other:7000"), number + 1 >= MOST_ADDRESSES);
+        }
+    }
 }

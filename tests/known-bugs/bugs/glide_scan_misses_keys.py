@@ -58,7 +58,7 @@ def case(lab, control):
     with RedisCluster(*cluster.compute[0].address) as client:
         client.mset_nonatomic({f"key:{n}": n for n in range(KEYS)})
     for number in range(1, 13):
-        lister = next(node for node in cluster.live() if cluster.ask(node, "SCAN", 0)[0] != b"0")
+        lister = next(node for node in cluster.live() if cluster.is_lister(node.listen))
         seed, bystander, *_ = (node for node in reversed(cluster.live()) if node is not lister)
         program = node_program(lab, PROGRAM, *map(str, seed.address))
         assert program.stdout.readline() == "paused\n"

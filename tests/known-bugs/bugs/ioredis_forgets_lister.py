@@ -47,7 +47,7 @@ def case(lab, control):
         proxy.sever()
     while len(restarted) < 2 and not resets and not idles:
         others = (node for node in cluster.compute if node not in restarted)
-        restarted.append(lister := next(node for node in others if cluster.ask(node, "SCAN", 0, "COUNT", 1000)[1]))
+        restarted.append(lister := next(node for node in others if cluster.is_lister(node.listen)))
         lister.drain()
         lister.start()
         cluster.settle()

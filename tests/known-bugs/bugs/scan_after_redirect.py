@@ -46,10 +46,8 @@ def fill(cluster):
     with Connection(cluster.compute[0].any_key) as client:
         client.pipeline([("SET", f"fixed{n}", 1) for n in range(KEYS)])
     for node in cluster.compute:
-        for address in node.addresses:
-            with Connection(address) as client:
-                if client.call("SCAN", 0, "COUNT", 1000)[1]:
-                    return node
+        if any(map(cluster.is_lister, node.addresses)):
+            return node
     raise Failure("no node lists the keys")
 
 

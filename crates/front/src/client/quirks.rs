@@ -30,8 +30,8 @@ pub enum Quirk {
     ScansFromFirstSlot,
     /// It scans nodes in the map's order, and skips one that has gone. `a_library_that_skips_departed_nodes`.
     ScansInOrder,
-    /// Its scan asks every node, even for one hash tag, so few need list that. `a_scan_for_one_hash_tag`.
-    ScansEveryNode,
+    /// It drops no node from its map but by fetching another, so only the lister need list for it. `scanning_each_node`.
+    KeepsEveryNode,
     /// It scans a node on one connection, and uses the keys on others. `keys_that_a_pool_has_listed`.
     ScansByPool,
     /// It drops a node whose connection ends, and fetches no map. `a_library_that_drops_a_living_lister`.
@@ -59,7 +59,7 @@ pub const NAMELESS_GO_REDIS: &str = "nameless go-redis";
 pub const NAMELESS_REDIS_RS: &str = "nameless redis-rs";
 
 /// A library has the first row that its name begins with.
-const LIBRARIES: [(&[&str], &[Quirk]); 12] = [
+const LIBRARIES: [(&[&str], &[Quirk]); 11] = [
     (
         &["redis-py"],
         &[
@@ -69,7 +69,7 @@ const LIBRARIES: [(&[&str], &[Quirk]); 12] = [
             TimesEachReply,
             KnowsOnlyLoading,
             SelectsOnOneNode,
-            ScansEveryNode,
+            KeepsEveryNode,
         ],
     ),
     (
@@ -80,7 +80,7 @@ const LIBRARIES: [(&[&str], &[Quirk]); 12] = [
             ResendsWholePipelines,
             TimesEachReply,
             KnowsOnlyLoading,
-            ScansEveryNode,
+            KeepsEveryNode,
         ],
     ),
     (
@@ -91,6 +91,7 @@ const LIBRARIES: [(&[&str], &[Quirk]); 12] = [
             ResendsWholePipelines,
             ResendsBehindRefusals,
             ScansByPool,
+            KeepsEveryNode,
             KeepsItsMap,
             SelectsOnOneNode,
         ],
@@ -100,14 +101,12 @@ const LIBRARIES: [(&[&str], &[Quirk]); 12] = [
     (&[IOREDIS, "iovalkey"], &[ScattersRedirects, ForgetsNodes, SendsScriptsOnce]),
     (
         &["node-redis"],
-        &[ScattersRedirects, ScansInOrder, ScansEveryNode, FailsLeaversRequests, PipelinesBySlot],
+        &[ScattersRedirects, ScansInOrder, KeepsEveryNode, FailsLeaversRequests, PipelinesBySlot],
     ),
-    (&["glide"], &[KeepsItsChannels, ScattersRedirects, ScansFromFirstSlot, ScansEveryNode]),
-    (&[BLOCKING_REDIS_RS], &[AsksWhereRedirected, PipelinesByNode, ResendsAroundRefusals]),
-    (&["redis-rs"], &[AsksWhereRedirected, ResendsAroundRefusals]),
-    (&["lettuce"], &[ScansEveryNode]),
-    // These are here so as not to be taken for a renamed GLIDE or redis-rs.
-    (&["coredis", "jedis", "rueidis"], &[]),
+    (&["glide"], &[KeepsItsChannels, ScattersRedirects, ScansFromFirstSlot, KeepsEveryNode]),
+    (&[BLOCKING_REDIS_RS], &[AsksWhereRedirected, PipelinesByNode, ResendsAroundRefusals, KeepsEveryNode]),
+    (&["redis-rs"], &[AsksWhereRedirected, ResendsAroundRefusals, KeepsEveryNode]),
+    (&["coredis", "jedis", "lettuce", "rueidis"], &[KeepsEveryNode]),
 ];
 /// A program can give GLIDE or redis-rs any name.
 const OF_OTHER_NAMES: &[Quirk] = &[ScansFromFirstSlot, ResendsAroundRefusals];
@@ -147,6 +146,12 @@ pub fn map_life(version: &str) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_library_gets_a_new_courtesy() {
+        let rows = LIBRARIES.iter().flat_map(|(_, quirks)| *quirks).chain(OF_OTHER_NAMES);
+        assert_eq!(rows.fold(0_u32, |bits, &quirk| bits | 1 << quirk as u16).count_ones(), 20);
+    }
 
     #[test]
     fn only_a_go_redis_that_is_known_to_be_older_gets_the_shorter_wait() {

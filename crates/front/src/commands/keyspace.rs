@@ -141,16 +141,10 @@ pub async fn scan(front: &Rc<Front>, connection: &Connection, call: &Call) -> Re
     Ok(pages::reply(front, connection, next.map(cursor_text), &keys))
 }
 
-/// Whether the client may ask no other node. One that forgets nodes may keep any one. S151: a pattern with a hash tag goes
-/// to its slot's node in the client's map, which may be of any age.
-fn may_ask_only_here(front: &Front, connection: &Connection, pattern: &[u8]) -> bool {
-    let serves = |slot| {
-        is_mapped_here(front, front.layout.partition_of(slot))
-            || front.placement.routes().relays(slot).contains(&front.config.id)
-    };
-    connection.has(Quirk::ForgetsNodes)
-        || tagged::slot_addressed(pattern)
-            .is_some_and(|slot| !connection.has(Quirk::ScansEveryNode) || serves(slot))
+/// S151: whether the client may ask no other node. One whose library is not known may have dropped all others from its map.
+/// A pattern with a hash tag may go only to its slot's node in that map, which may be of any age.
+fn may_ask_only_here(connection: &Connection, pattern: &[u8]) -> bool {
+    !connection.has(Quirk::KeepsEveryNode) || tagged::slot_addressed(pattern).is_some()
 }
 
 /// Every map names a lister.
@@ -158,7 +152,7 @@ pub async fn another_lists(front: &Front, connection: &Connection, pattern: &[u8
     let partition = databases::partition_of(front, connection.session.borrow().database);
     match partition {
         _ if connection.port != Port::Cluster => Ok(false),
-        None => Ok(!may_ask_only_here(front, connection, pattern) && !front.backend.lists_keys().await),
+        None => Ok(!may_ask_only_here(connection, pattern) && !front.backend.lists_keys().await),
         Some(partition) if is_mapped_here(front, partition) || connection.has(Quirk::SelectsOnOneNode) => {
             Ok(false)
         }

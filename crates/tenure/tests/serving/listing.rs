@@ -29,7 +29,9 @@ fn keys_are_listed_once_by_all_nodes_together_and_whole_by_the_any_key_port() {
 
     let expected = sorted(Value::Array(names.into_iter().map(bulk).collect()));
     assert_eq!(sorted(wire.call("KEYS trip:*")), expected);
-    let together = (0..3).flat_map(|node| sorted(cluster.connect(node).call("KEYS trip:*")));
+    let requests = ["CLIENT SETINFO LIB-NAME jedis", "KEYS trip:*"];
+    let together =
+        (0..3).flat_map(|node| sorted(cluster.connect(node).pipeline(&requests).unwrap().remove(1)));
     assert_eq!(sorted(Value::Array(together.collect())), expected);
     assert!(BTreeSet::from_iter((0..100).map(|_| wire.call("RANDOMKEY"))).len() > 50);
 

@@ -61,8 +61,15 @@ fn finish(wire: &mut Wire, name: &str, cursor: &str, options: &str) -> Vec<Strin
     }
 }
 
+/// As a library that keeps every node of its map, for which only the lister lists.
+fn scanner(node: SocketAddr) -> Wire {
+    let mut wire = Wire::connect(node);
+    assert_eq!(wire.call("CLIENT SETINFO LIB-NAME jedis"), ok());
+    wire
+}
+
 fn scan(cluster: &Cluster, nodes: Range<usize>) -> Vec<String> {
-    nodes.flat_map(|node| finish(&mut cluster.connect(node), "SCAN", "0", "COUNT 100")).collect()
+    nodes.flat_map(|node| finish(&mut scanner(cluster.address(node)), "SCAN", "0", "COUNT 100")).collect()
 }
 
 fn mapped_by(node: SocketAddr) -> BTreeSet<SocketAddr> {
@@ -70,7 +77,7 @@ fn mapped_by(node: SocketAddr) -> BTreeSet<SocketAddr> {
 }
 
 fn listed_by<'a>(nodes: impl IntoIterator<Item = &'a SocketAddr>) -> Vec<String> {
-    let listed = |&node: &SocketAddr| finish(&mut Wire::connect(node), "SCAN", "0", "COUNT 10000");
+    let listed = |&node: &SocketAddr| finish(&mut scanner(node), "SCAN", "0", "COUNT 10000");
     Vec::from_iter(BTreeSet::from_iter(nodes.into_iter().flat_map(listed)))
 }
 
@@ -116,7 +123,7 @@ fn scanning_each_node_lists_every_key_once_though_a_joiner_takes_some() {
 #[test]
 fn scanning_each_node_misses_nothing_when_one_is_replaced_at_its_address() {
     let (mut cluster, _) = filled();
-    let (mut second, mut keys) = (cluster.connect(1), scan(&cluster, 2..3));
+    let (mut second, mut keys) = (scanner(cluster.address(1)), scan(&cluster, 2..3));
     let cursor = page(&mut second, "SCAN 0 COUNT 1", &mut keys);
     replace(&mut cluster, 0);
     if cursor != "0" {
@@ -309,7 +316,7 @@ fn a_client_may_pause_and_keep_its_map_for_long_after_a_join() {
 #[test]
 fn keys_can_be_deleted_where_they_were_listed() {
     let (cluster, mut any_key) = filled();
-    for mut wire in (0..3).map(|node| cluster.connect(node)) {
+    for mut wire in (0..3).map(|node| scanner(cluster.address(node))) {
         let deletes = Vec::from_iter(
             finish(&mut wire, "SCAN", "0", "COUNT 100").iter().map(|key| format!("UNLINK {key}")),
         );
@@ -413,9 +420,10 @@ fn scans_that_begin_together_share_their_reads_of_the_pool() {
         (config.compute_nodes, config.init_flags) = (3, vec!["--partitions=128".to_owned()]);
         config.memory_flags = vec!["--delay=5ms".to_owned()];
     });
-    let is_idle = |&node: &usize| cluster.connect(node).call("SCAN 0").as_array().unwrap()[0] == bulk("0");
+    let is_idle =
+        |&node: &usize| scanner(cluster.address(node)).call("SCAN 0").as_array().unwrap()[0] == bulk("0");
     let idle = (0..3).find(is_idle).unwrap();
-    let mut wires = Vec::from_iter((0..SCANS).map(|_| cluster.connect(idle)));
+    let mut wires = Vec::from_iter((0..SCANS).map(|_| scanner(cluster.address(idle))));
     let before = wires[0].counter("pool_verbs");
     wires.iter_mut().for_each(|wire| wire.stream.write_all(b"SCAN 0\r\n").unwrap());
     wires.iter_mut().for_each(|wire| assert!(wire.receive().unwrap().as_array().is_some()));
@@ -450,21 +458,28 @@ fn a_scan_for_one_hash_tag_is_whole_wherever_its_client_may_send_it() {
         let all = Vec::from_iter(names().into_iter().filter(|key| key.starts_with(&tag)));
         for pattern in [format!("{tag}*"), format!("*{tag}*")] {
             // An old map may name any node for the slot.
-            assert!(nodes.iter().all(|&node| lists(node, "jedis", &pattern, &all)), "{pattern}");
-            eventually("only the owner and the lister list for a library that asks every node", || {
-                let slots = Client::connect(nodes[0]).unwrap().slots().unwrap();
-                let slot = key_slot(tag.as_bytes());
-                let owner =
-                    slots.iter().find(|range| (range.first..=range.last).contains(&slot)).unwrap().owner;
-                nodes.iter().all(|&node| {
-                    lists(node, "redis-py", &pattern, &all)
-                        == (node == owner || !listed_by([&node]).is_empty())
-                })
-            });
+            for library in ["jedis", "redis-py", "node-redis", "GlideJS", "lettuce"] {
+                assert!(
+                    nodes.iter().all(|&node| lists(node, library, &pattern, &all)),
+                    "{library} {pattern}"
+                );
+            }
         }
     }
     // It reads only its slot's partition, in which one page has room for every key.
     assert_eq!(page(&mut cluster.connect(0), "SCAN 0 MATCH {7}* COUNT 500", &mut Vec::new()), "0");
+}
+
+/// S151. It may be an ioredis, which can have dropped all other nodes.
+#[test]
+fn every_node_lists_for_a_library_that_is_not_known() {
+    let (cluster, _) = filled();
+    for greeting in ["PING", "hello 3", "CLIENT SETINFO LIB-NAME dispatch"] {
+        for mut wire in (0..3).map(|node| cluster.connect(node)) {
+            wire.call(greeting);
+            assert_eq!(finish(&mut wire, "SCAN", "0", "COUNT 10000"), names(), "{greeting}");
+        }
+    }
 }
 
 #[test]
