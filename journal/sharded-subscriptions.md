@@ -20,4 +20,4 @@ So those keep what they had, by rows that the table of quirks already had. A lib
 
 **Why both a push and a close.** The push alone, as on Valkey, leaves a library that ignores it deaf and unaware. The close alone brings a library back to the same node with all its channels, and node-redis 6.4 then moves them all on the redirect, which older clients may not do.
 
-**Relays.** Leaving relays out of some libraries' maps would have cost them the spreading of hot keys. Instead a node stops at once when its routes name another for the client, and that one starts 100 ms after its own routes do (S156). An exact rule needs the owner to stamp each message with the relays that it knows of, which changes the news between nodes, and was not built.
+**Relays.** Leaving relays out of some libraries' maps would have cost them the spreading of hot keys. Instead a node stops at once when its routes name another for the client, and that one starts 100 ms after its own routes do (S156). An exact rule needs the owner to stamp each message with the relays that it knows of, which was built once a slow relay had shown the need ([B922](bugs/B922-slow-relay-repeats-messages.md)).

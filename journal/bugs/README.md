@@ -250,6 +250,12 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B510](B510-one-machine-passes-for-three.md) | One machine passed for three zones |
 | [B512](B512-wide-script-misses-expired-key.md) | A wide script misses a key that expired while it ran |
 | [B513](B513-node-redis-hears-twice.md) | After a join, node-redis hears sharded messages twice |
+| [B904](B904-abandoned-watch-stands-in.md) | An abandoned watch stood in for one at another node |
+| [B921](B921-message-passes-open-write.md) | A message passed a write that got `UNKNOWN` |
+| [B922](B922-slow-relay-repeats-messages.md) | A slow relay repeated sharded messages |
+| [B923, B924](B923-scans-find-nothing.md) | A scan for one tag, or by a nameless ioredis, found no keys |
+| [B933](B933-safe-on-a-quiet-moment.md) | "Safe to stop" and "ready" went by a quiet moment |
+| [B994](B994-status-hides-a-full-pool.md) | `status` said that the pool was not full when it did not know |
 | [B520](B520-gathered-replies-have-no-limit.md) | `MGET` over several slots has no limit on memory |
 | [B521](B521-one-address-of-a-name.md) | Only one address of a name was tried |
 | [B522](B522-unusable-memory-node-stays-ready.md) | A memory node that nobody could use stayed ready |

@@ -14,7 +14,7 @@ use tenure_front::{Backend, Batch, BriefRead, Credentials, Front, Heat, Operatio
 use tenure_host::{Instant, Stream, sleep, spawn, timeout};
 use tenure_orders::news::{Listening, News, WantedEvents};
 use tenure_orders::{
-    Answer, Answered, Attribution, Layout, NodeId, Order, PartitionId, Served, handshake, login,
+    Answer, Answered, Attribution, Layout, NodeId, Order, PartitionId, Served, StandIns, handshake, login,
 };
 use tenure_owner::{Neighbour, Owner, Trust};
 use tenure_pool::{Leases, Pool};
@@ -123,6 +123,10 @@ impl Neighbour for OwnFront {
 
     fn hear(&self, news: News) {
         tenure_front::hear(&self.get(), None, news);
+    }
+
+    fn stand_ins(&self, slot: u16) -> StandIns {
+        self.get().routes().stand_ins(slot)
     }
 
     async fn room_for_news(&self) {

@@ -30,7 +30,7 @@ pub use failure::Failure;
 pub use get::{Get, Item, key_from};
 pub use order::{Answer, Answered, Made, Messages, Order, Ordered, Sending};
 pub use roll::{Roll, Strip};
-pub use routes::{Layout, Lister, Node, NodeId, PartitionId, Placement, Route, Routes};
+pub use routes::{Layout, Lister, Node, NodeId, PartitionId, Placement, Route, Routes, StandIns};
 pub use scratch::Scratch;
 pub use script_changes::{ScriptChanges, keep_script};
 pub use served::{Asked, Attribution, Client, Served};

@@ -12,8 +12,8 @@
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tenure_commands::{Events, Message};
 
-use crate::PartitionId;
 use crate::wire::{Malformed, put_piece, take_piece};
+use crate::{NodeId, PartitionId, StandIns};
 
 /// Of one feed's [topics](Topic::bytes).
 pub const MOST_TOPIC_BYTES: usize = 16 << 20;
@@ -121,13 +121,45 @@ pub struct News {
     pub item: Item,
 }
 
+/// A message, as its owner has posted it.
+#[derive(Clone)]
+pub struct Post {
+    pub message: Message,
+    /// S156, for a sharded one: by that owner's routes. An owner of 0.5.0 leaves them out, and its fronts read no further.
+    pub stand_ins: Option<StandIns>,
+}
+
+impl Post {
+    pub fn bytes(&self) -> usize {
+        self.message.bytes() + self.stand_ins.as_ref().map_or(0, |it| size_of_val(&*it.relays))
+    }
+
+    fn put(&self, output: &mut BytesMut) {
+        put_message(&self.message, output);
+        if let Some(StandIns { lister, relays }) = &self.stand_ins {
+            output.put_u8(lister.is_some().into());
+            lister.iter().chain(relays).for_each(|node| output.put_u128_le(node.0));
+        }
+    }
+
+    fn take(mut input: BytesMut) -> Result<Post, Malformed> {
+        let (message, has_lister) = (take_message(&mut input)?, input.try_get_u8().ok());
+        let mut nodes = std::iter::from_fn(|| input.try_get_u128_le().ok().map(NodeId));
+        let stand_ins = has_lister.map(|has| StandIns {
+            lister: nodes.by_ref().take(usize::from(has != 0)).next(),
+            relays: nodes.collect(),
+        });
+        Ok(Post { message, stand_ins })
+    }
+}
+
 pub enum Item {
     /// `is_whole`: nothing has been missed since the feed before.
     Opened {
         epoch: u32,
         is_whole: bool,
     },
-    Message(Message),
+    Message(Post),
     /// This key's write has been saved.
     Changed(Bytes),
     /// `is_whole`: the partition was handed over, and the feed has had all that came before.
@@ -140,7 +172,7 @@ impl News {
     pub fn bytes(&self) -> usize {
         size_of::<News>()
             + match &self.item {
-                Item::Message(message) => message.bytes(),
+                Item::Message(post) => post.bytes(),
                 Item::Changed(key) => key.len(),
                 Item::Opened { .. } | Item::Ended { .. } => 0,
             }
@@ -154,9 +186,9 @@ impl News {
                 output.put_slice(&[0, u8::from(*is_whole)]);
                 output.put_u32_le(*epoch);
             }
-            Item::Message(message) => {
+            Item::Message(post) => {
                 output.put_u8(1);
-                put_message(message, output);
+                post.put(output);
             }
             Item::Changed(key) => {
                 output.put_u8(2);
@@ -170,7 +202,7 @@ impl News {
         let (partition, feed) = (input.try_get_u16_le()?, input.try_get_u64_le()?);
         let item = match input.try_get_u8()? {
             0 => Item::Opened { is_whole: input.try_get_u8()? != 0, epoch: input.try_get_u32_le()? },
-            1 => Item::Message(take_message(&mut input)?),
+            1 => Item::Message(Post::take(input)?),
             2 => Item::Changed(input.freeze()),
             3 => Item::Ended { is_whole: input.try_get_u8()? != 0 },
             _ => return Err(Malformed),

@@ -33,6 +33,14 @@ impl Layout {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NodeId(pub u128);
 
+/// The nodes that clients' maps name for a slot in place of its owner.
+#[derive(Clone, Debug, PartialEq)]
+pub struct StandIns {
+    /// Some libraries' maps give it the first slot.
+    pub lister: Option<NodeId>,
+    pub relays: Box<[NodeId]>,
+}
+
 /// With the 40 digits that clients expect.
 impl fmt::Display for NodeId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -109,6 +117,11 @@ impl Routes {
     #[inline]
     pub fn relays(&self, slot: u16) -> &[NodeId] {
         self.relays.get(&slot).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn stand_ins(&self, slot: u16) -> StandIns {
+        let lister = self.lister.as_ref().filter(|_| slot == 0).map(|lister| lister.node.id);
+        StandIns { lister, relays: self.relays(slot).into() }
     }
 
     pub fn hot_slots(&self) -> impl Iterator<Item = u16> {

@@ -14,7 +14,7 @@ use tenure_collections::Expiry;
 use tenure_commands::{Events, Message, Pattern};
 use tenure_host::{Chores, Instant, Signal, TimeSlice, hooks, now, sleep_until, spawn};
 use tenure_orders::PartitionId;
-use tenure_orders::news::{Bequest, Item, Kind, MOST_PATTERNS, MOST_TOPIC_BYTES, News, Topic};
+use tenure_orders::news::{Bequest, Item, Kind, MOST_PATTERNS, MOST_TOPIC_BYTES, News, Post, Topic};
 use tenure_store::Observer;
 
 use crate::caller::Caller;
@@ -103,7 +103,7 @@ pub struct Board {
     /// Fronts that have closed their feeds since the handover, which outdates their bequests.
     gone: RefCell<BTreeSet<u128>>,
     /// Every message since the partition arrived, until they are too many or too old.
-    backlog: RefCell<Option<Vec<Message>>>,
+    backlog: RefCell<Option<Vec<Post>>>,
     events_on_arrival: Events,
 }
 
@@ -169,10 +169,10 @@ impl Board {
         self.send(feed, Item::Opened { epoch: self.epoch, is_whole });
         let refused = self.tune(feed, topics).await;
         let backlog = (0..).map_while(|at| self.backlog.borrow().as_ref()?.get(at).cloned());
-        for message in backlog.take_while(|_| is_whole && !hooks::sabotaged("S35.backlog")) {
-            if self.listeners(&message).await.contains_key(&feed) {
+        for post in backlog.take_while(|_| is_whole && !hooks::sabotaged("S35.backlog")) {
+            if self.listeners(&post.message).await.contains_key(&feed) {
                 hooks::probe("owner: a feed caught up after a handover");
-                self.send(feed, Item::Message(message));
+                self.send(feed, Item::Message(post));
             }
         }
         refused
@@ -266,14 +266,14 @@ impl Board {
     }
 
     /// Returns its count of subscriptions.
-    pub async fn post(&self, message: Message) -> usize {
-        let listeners = self.listeners(&message).await;
-        listeners.keys().for_each(|&feed| self.send(feed, Item::Message(message.clone())));
+    pub async fn post(&self, post: Post) -> usize {
+        let listeners = self.listeners(&post.message).await;
+        listeners.keys().for_each(|&feed| self.send(feed, Item::Message(post.clone())));
         if self.hall.backlog_bytes.get() > BACKLOG_BYTES {
             self.drop_backlog();
         } else if let Some(backlog) = &mut *self.backlog.borrow_mut() {
-            self.hall.backlog_bytes.update(|bytes| bytes + message.bytes());
-            backlog.push(message);
+            self.hall.backlog_bytes.update(|bytes| bytes + post.bytes());
+            backlog.push(post);
         }
         listeners.values().sum()
     }
@@ -281,7 +281,7 @@ impl Board {
     /// No feed of the former owner can go on from here, so none is expected any more.
     pub fn drop_backlog(&self) {
         let Some(backlog) = self.backlog.take() else { return };
-        self.hall.backlog_bytes.update(|bytes| bytes - backlog.iter().map(Message::bytes).sum::<usize>());
+        self.hall.backlog_bytes.update(|bytes| bytes - backlog.iter().map(Post::bytes).sum::<usize>());
         self.remove(|_, feed| matches!(feed.reader, Reader::Expected));
         self.bequests_due_by.take();
     }
@@ -460,7 +460,7 @@ impl Observer for Board {
 
     fn note_expired(&self, key: &[u8], expiry: Expiry) {
         for message in self.hall.events.get().of_expiry(expiry, key) {
-            self.in_turn(async |board| _ = board.post(message).await);
+            self.in_turn(async |board| _ = board.post(Post { message, stand_ins: None }).await);
         }
     }
 

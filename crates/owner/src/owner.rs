@@ -9,7 +9,7 @@ use tenure_host::{Instant, TimeSlice, now, spawn};
 use tenure_orders::gauge::Gauge;
 use tenure_orders::news::{Listening, News};
 use tenure_orders::{
-    Answer, Answered, Attribution, Item, Layout, Order, Ordered, PartitionId, Roll, Scratch, Served,
+    Answer, Answered, Attribution, Item, Layout, Order, Ordered, PartitionId, Roll, Scratch, Served, StandIns,
 };
 use tenure_resp::Value;
 use tenure_store::{Length, Store};
@@ -38,6 +38,7 @@ pub trait Neighbour: 'static {
     /// S28: the order that a brief read would have been.
     fn spell_out(&self, get: GetOf<Self>) -> Box<Self::Ordered>;
     fn hear(&self, news: News);
+    fn stand_ins(&self, slot: u16) -> StandIns;
     /// Until it has delivered most of what it has heard.
     fn room_for_news(&self) -> impl Future<Output = ()>;
     /// What other owners know it by.

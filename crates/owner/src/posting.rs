@@ -5,8 +5,9 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tenure_commands::Message;
 use tenure_host::spawn;
+use tenure_orders::news::Post;
 use tenure_orders::{Answer, Messages, Order, Work};
-use tenure_resp::{Protocol, Request, parse_integer};
+use tenure_resp::{Protocol, Request, key_slot, parse_integer};
 
 use crate::board::Board;
 use crate::job::Source;
@@ -33,7 +34,9 @@ impl<N: Neighbour> Owner<N> {
             let (knew_all, mut count) = (board.knows_its_listeners(), None);
             let heard_here = board.heard_by_neighbour.get();
             for message in messages.to_post {
-                count = Some(board.post(message).await).filter(|_| knew_all);
+                let stand_ins =
+                    message.is_sharded.then(|| self.neighbour.stand_ins(key_slot(&message.channel)));
+                count = Some(board.post(Post { message, stand_ins }).await).filter(|_| knew_all);
             }
             let is_heard_here = board.heard_by_neighbour.get() > heard_here;
             let by_name = reply.strip_prefix(b":").and_then(|digits| parse_integer(digits.trim_ascii()));

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use tenure_host::hooks;
 
 use super::output::Ticket;
 use crate::fate::Fate;
@@ -41,9 +42,12 @@ pub struct Refusals {
     behind_writes: Range<Ticket>,
     /// The same, for the refusals that were lifted before those.
     behind_former_writes: Range<Ticket>,
+    /// Covers the tickets that had been taken behind a write when it got `UNKNOWN`.
+    behind_doubts: Range<Ticket>,
     /// The latest `TRYAGAIN`, which may name a cause.
     hint: Option<Bytes>,
-    /// Writes of unknown outcome that may yet land. Their owners order later commands on their keys behind them, but no listing.
+    /// Writes of unknown outcome that may yet land. Their owners order later commands on their keys behind them, but no listing
+    /// and no message.
     pub open_writes: u32,
     /// A `WATCH` that was redirected.
     failed_watch: Option<Ticket>,
@@ -115,9 +119,19 @@ impl Refusals {
         self.past.iter().any(conflicts)
     }
 
-    /// S36: whether a message would tell of a write that was refused.
+    /// A write is about to get `UNKNOWN`. These are its ticket, and all that have been taken since.
+    pub fn note_doubt(&mut self, tickets: Range<Ticket>, first_awaited: Ticket) {
+        let has_earlier = first_awaited < self.behind_doubts.end;
+        let start = if has_earlier { self.behind_doubts.start.min(tickets.start) } else { tickets.start };
+        self.behind_doubts = start..tickets.end;
+    }
+
+    /// S36: whether a message would tell of a write that was refused, or that its subscriber may not find.
     pub fn bars_message(&self, ticket: Ticket) -> bool {
-        self.behind_writes.contains(&ticket) || self.behind_former_writes.contains(&ticket)
+        let is_in_doubt = self.open_writes > 0 || self.behind_doubts.contains(&ticket);
+        is_in_doubt && !hooks::sabotaged("S36.unknown")
+            || self.behind_writes.contains(&ticket)
+            || self.behind_former_writes.contains(&ticket)
     }
 
     /// Requests from this ticket on are served again, whatever refusals have been sent.
@@ -169,6 +183,18 @@ mod tests {
         refusals.lift(20);
         refusals.note(7, 30, &REPLY, true);
         assert_eq!([19, 25, 31].map(|ticket| refusals.bars_message(ticket)), [true, false, true]);
+    }
+
+    #[test]
+    fn a_message_passes_no_open_write_and_none_in_doubt_that_it_was_sent_behind() {
+        let mut refusals = Refusals::default();
+        refusals.note_doubt(10..15, 10);
+        refusals.note_doubt(13..17, 11);
+        assert_eq!([9, 11, 16, 17].map(|ticket| refusals.bars_message(ticket)), [false, true, true, false]);
+        refusals.note_doubt(30..32, 20);
+        assert_eq!([25, 31, 32].map(|ticket| refusals.bars_message(ticket)), [false, true, false]);
+        refusals.open_writes = 1;
+        assert!(refusals.bars_message(32));
     }
 
     #[test]

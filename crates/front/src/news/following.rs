@@ -1,15 +1,17 @@
 //! S97: on the cluster port, a sharded subscription lives only at the node that its client's map names, as on Valkey. A
 //! library subscribes and unsubscribes there, so one that stayed at a former owner would bring each message a second time.
+//!
+//! S156: nodes learn of a change of relays at different times. So each message says which relays its owner knew, and only the
+//! one that those give a client hands it that message.
 
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_commands::Message;
 use tenure_host::{Instant, hooks, now, sleep, timeout};
-use tenure_orders::NodeId;
-use tenure_orders::news::{Kind, Topic};
+use tenure_orders::news::{Kind, Post, Topic};
+use tenure_orders::{NodeId, StandIns};
 use tenure_resp::key_slot;
 
 use super::hearing::push;
@@ -26,24 +28,18 @@ fn follows_channels(connection: &Connection) -> bool {
 }
 
 /// The node that the client's map names in place of the slot's owner.
-fn stand_in(front: &Front, connection: &Connection, slot: u16) -> Option<NodeId> {
-    let routes = front.placement.routes();
-    let lister = routes.lister.as_ref().filter(|_| slot == 0 && connection.has(Quirk::ScansFromFirstSlot));
-    let relays = routes.relays(slot);
-    lister
-        .map(|it| it.node.id)
-        .or_else(|| Some(relays[routing::relay_for(relays, slot, connection.address)?]))
+fn stand_in(StandIns { lister, relays }: &StandIns, connection: &Connection, slot: u16) -> Option<NodeId> {
+    let lister = lister.filter(|_| connection.has(Quirk::ScansFromFirstSlot));
+    lister.or_else(|| Some(relays[routing::relay_for(relays, slot, connection.address)?]))
 }
 
-/// S156: until when a subscription must wait, so that the node that the map named before has learnt of the change.
+/// Until when a subscription waits after a change, since it would probably be sent away with its first message.
 pub fn unsettled_until(
     front: &Front,
     connection: &Connection,
     topics: impl Iterator<Item = Topic>,
 ) -> Option<Instant> {
-    let followed = topics.take_while(|topic| {
-        topic.kind == Kind::Shard && follows_channels(connection) && !hooks::sabotaged("S156")
-    });
+    let followed = topics.take_while(|topic| topic.kind == Kind::Shard && follows_channels(connection));
     let partitions = followed.map(|topic| front.layout.partition_of(key_slot(&topic.name)));
     partitions.map(|partition| front.placement.changes(partition).settled_at).max().filter(|&at| at > now())
 }
@@ -56,7 +52,7 @@ pub fn redirect_for(front: &Front, connection: &Connection, topic: &Topic) -> Op
 
 /// Unlike a request (S41), a subscription may not stay at another relay than the map's.
 fn elsewhere(front: &Front, connection: &Connection, slot: u16) -> Option<String> {
-    let address = match stand_in(front, connection, slot) {
+    let address = match stand_in(&front.routes().stand_ins(slot), connection, slot) {
         Some(node) => front.placement.routes().node(node)?.address.clone(),
         None => routing::redirect(front, slot, connection.address)?.to_owned(),
     };
@@ -67,16 +63,22 @@ fn elsewhere(front: &Front, connection: &Connection, slot: u16) -> Option<String
 pub(super) fn is_left_behind(
     front: &Front,
     connection: &Connection,
-    message: &Message,
+    post: &Post,
     was_posted_here: bool,
 ) -> bool {
-    message.is_sharded
-        && follows_channels(connection)
-        && !belongs_here(front, connection, key_slot(&message.channel), was_posted_here)
+    if !post.message.is_sharded || !follows_channels(connection) {
+        return false;
+    }
+    let slot = key_slot(&post.message.channel);
+    let node = match post.stand_ins.as_ref().filter(|_| !hooks::sabotaged("S156")) {
+        Some(owners) => stand_in(owners, connection, slot),
+        None => stand_in(&front.routes().stand_ins(slot), connection, slot),
+    };
+    !is_here(front, node, was_posted_here)
 }
 
-fn belongs_here(front: &Front, connection: &Connection, slot: u16, is_owner: bool) -> bool {
-    stand_in(front, connection, slot).map_or(is_owner, |node| node == front.config.id)
+fn is_here(front: &Front, stand_in: Option<NodeId>, is_owner: bool) -> bool {
+    stand_in.map_or(is_owner, |node| node == front.config.id)
 }
 
 fn sharded_channels(front: &Front, connection: &Connection) -> Vec<Bytes> {
@@ -95,7 +97,11 @@ pub(super) fn dismiss(front: &Front, connection: &Rc<Connection>) {
     let gone = channels.iter().filter(|channel| {
         let slot = key_slot(channel);
         let presence = front.placement.presence(front.layout.partition_of(slot));
-        !belongs_here(front, connection, slot, presence != Presence::Absent)
+        !is_here(
+            front,
+            stand_in(&front.routes().stand_ins(slot), connection, slot),
+            presence != Presence::Absent,
+        )
     });
     let farewells = front.encode(protocol, |reply| {
         for (channel, left) in gone.zip((0..channels.len()).rev()) {

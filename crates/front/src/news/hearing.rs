@@ -10,7 +10,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tenure_commands::Message;
 use tenure_host::hooks;
-use tenure_orders::news::{Item, Kind, News, Topic};
+use tenure_orders::news::{Item, Kind, News, Post, Topic};
 use tenure_orders::{NodeId, PartitionId};
 use tenure_resp::key_slot;
 
@@ -51,15 +51,15 @@ pub fn hear(front: &Front, from: Option<NodeId>, News { partition, feed: id, ite
         (Item::Message(_), _) if front.subscriptions.undelivered_bytes.get() > MOST_UNDELIVERED_BYTES => {
             break_off(&feed)
         }
-        (Item::Message(message), _) => {
-            front.subscriptions.undelivered_bytes.update(|bytes| bytes + chore_bytes(&message));
+        (Item::Message(post), _) => {
+            front.subscriptions.undelivered_bytes.update(|bytes| bytes + chore_bytes(&post));
             let heard = Heard {
                 at: front.subscriptions.moment(),
                 from,
                 partition,
                 dropping: feed.dropping.borrow().clone(),
             };
-            feed.chores.add(deliver(feed.front(), message, heard));
+            feed.chores.add(deliver(feed.front(), post, heard));
         }
         (Item::Changed(key), _) => front.waiters.note_change(&key),
         (Item::Ended { is_whole: true }, State::Open { epoch, .. }) => end(&feed, State::HandedOver(epoch)),
@@ -161,13 +161,13 @@ pub(super) fn push(front: &Front, connection: &Rc<Connection>, encoded: Bytes) {
     replies::answer(front, connection, ticket, encoded);
 }
 
-fn chore_bytes(message: &Message) -> usize {
-    512 + message.bytes()
+fn chore_bytes(post: &Post) -> usize {
+    512 + post.bytes()
 }
 
-async fn deliver(front: Rc<Front>, message: Message, heard: Heard) {
-    let (all, Message { channel, payload, is_sharded }) = (&front.subscriptions, &message);
-    let named = Topic { kind: Kind::of(&message), name: channel.clone() };
+async fn deliver(front: Rc<Front>, post: Post, heard: Heard) {
+    let (all, message @ Message { channel, payload, is_sharded }) = (&front.subscriptions, &post.message);
+    let named = Topic { kind: Kind::of(message), name: channel.clone() };
     let by_name = all.by_topic.borrow().get(&named).filter(|_| !heard.dropping.contains(&named)).cloned();
     let mut audiences = Vec::from_iter(by_name.map(|audience| (None, audience)));
     if !is_sharded {
@@ -203,7 +203,7 @@ async fn deliver(front: Rc<Front>, message: Message, heard: Heard) {
                 return;
             } else if connection.is_ending() && !awaits_last_messages {
                 return subscription.has_gap.set(true);
-            } else if is_left_behind(&front, connection, &message, heard.from.is_none()) {
+            } else if is_left_behind(&front, connection, &post, heard.from.is_none()) {
                 subscription.has_gap.set(true);
                 return dismiss(&front, connection);
             } else if connection.output.borrow().reply_bytes() + held_bytes > MOST_UNREAD_BYTES {
@@ -230,6 +230,6 @@ async fn deliver(front: Rc<Front>, message: Message, heard: Heard) {
         };
         all.time_slice.visit(&audience.subscriptions, .., give).await;
     }
-    all.undelivered_bytes.update(|bytes| bytes - chore_bytes(&message));
+    all.undelivered_bytes.update(|bytes| bytes - chore_bytes(&post));
     all.has_delivered.notify();
 }

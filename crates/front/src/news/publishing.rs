@@ -1,7 +1,7 @@
 //! Sending messages to the owners of their channels.
 //!
 //! S36: a message leaves only when all that its connection sent before it has been answered, other messages apart. So
-//! whoever gets it finds those writes saved: if one was refused, so is the message.
+//! whoever gets it finds those writes saved: if one was refused or got `UNKNOWN`, the message is refused.
 //! One from a transaction or a script leaves when that has been saved.
 //! A connection's messages leave in the order of its requests, however they were made.
 
@@ -109,6 +109,15 @@ async fn finish(front: Rc<Front>, Committed { connection, ticket, slot, reply, m
     let bytes = bytes + messages.len().min(MESSAGES_AT_ONCE) * OPERATION_BYTES;
     let unanswered = Unanswered::new(slot, bytes, &front.clients.flight.requests);
     await_turn(&connection, ticket).await;
+    let has_open_write = || connection.refusals.borrow().open_writes > 0;
+    if has_open_write() && messages.iter().any(|it| !it.is_queued) && !hooks::sabotaged("S36.script") {
+        // A script's message cannot be refused.
+        front.outbox.note_overdue(&unanswered);
+        connection.publishing.progressed.until(|| !has_open_write()).await;
+        if connection.is_closed() {
+            return front.outbox.release(&unanswered);
+        }
+    }
     // A closed connection takes no turns. Its client gets no answer, so what would be out of order is left unsent.
     let in_order = messages.iter().take_while(|_| connection.publishing.sent_below.get() <= ticket);
     let sendings = stream::iter(in_order.zip(1..)).map(async |(outgoing, count)| {

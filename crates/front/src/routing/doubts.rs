@@ -2,7 +2,7 @@
 //!
 //! Its client may go on through another node. So the answer waits for a read of its key, in its session, to succeed.
 //! By then it has been saved, or can no longer be executed (the owner's fence). If that takes too long, the answer says so,
-//! and the reads go on: until one succeeds, the connection may list no keys.
+//! and the reads go on: until one succeeds, the connection may list no keys and send no message.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use tenure_host::{hooks, sleep, spawn, timeout};
 
 use super::ask::probe;
 use crate::fate::Fate;
-use crate::operation::{Operation, Operations};
+use crate::operation::{Operation, Operations, Origin};
 use crate::replies::conclude;
 use crate::state::Front;
 use tenure_orders::Answer;
@@ -55,6 +55,15 @@ async fn answer(front: Rc<Front>, doubts: Operations) {
         || front.encode_error(format_args!("UNKNOWN the key's owner is out of reach; {}", Fate::MAY_YET_BE));
     let mut barred = Vec::new();
     for operation in doubts {
+        if let Origin::Client(connection, ticket) = &operation.origin
+            && operation.order.writes()
+        {
+            let output = connection.output.borrow();
+            connection
+                .refusals
+                .borrow_mut()
+                .note_doubt(*ticket..output.next_ticket(), output.first_awaited());
+        }
         if let Some(connection) = operation.client()
             && !has_ended
         {
@@ -67,5 +76,8 @@ async fn answer(front: Rc<Front>, doubts: Operations) {
         sleep(PROBE_PAUSE).await;
     }
     // Closing has reset the count.
-    barred.iter().filter(|it| !it.is_closed()).for_each(|it| it.refusals.borrow_mut().open_writes -= 1);
+    for connection in barred.iter().filter(|it| !it.is_closed()) {
+        connection.refusals.borrow_mut().open_writes -= 1;
+        connection.publishing.progressed.notify();
+    }
 }

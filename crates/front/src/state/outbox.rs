@@ -75,13 +75,15 @@ impl Outbox {
 
     /// For an operation that is about to be refused: whether it waits on instead.
     pub fn keeps(&self, operation: &Operation) -> bool {
-        let Some(script) = operation.script() else { return false };
+        operation.script().inspect(|script| self.note_overdue(script)).is_some()
+    }
+
+    pub fn note_overdue(&self, script: &Unanswered) {
         if script.charge.take().is_some() {
             hooks::probe("front: a script was overdue");
             *self.overdue.borrow_mut().entry(script.slot).or_default() += 1;
             self.overdue_bytes.update(|all| all + script.bytes);
         }
-        true
     }
 
     /// Its messages have all had their answers.

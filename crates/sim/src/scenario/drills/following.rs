@@ -2,11 +2,12 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use futures_util::future::{join, join_all};
+use futures_util::future::{join, join_all, select};
 use tenure_host::{Stream, sleep, spawn};
 use tenure_resp::{ReplyParser, Value, key_slot, write_request};
 
@@ -67,6 +68,20 @@ pub async fn follow_a_channel(cluster: &Rc<Cluster>) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// One node after another gets its routes late, by more than any allowance for settling.
+pub async fn follow_through_lags(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let world = &cluster.world;
+    let lag = async {
+        loop {
+            let (node, span) =
+                (world.dice.pick(&cluster.compute_nodes()).process.machine, world.dice.millis(120..=300));
+            cluster.members().iter().for_each(|member| world.network.cut(world, member.machine, node, span));
+            sleep(2 * span).await;
+        }
+    };
+    select(pin!(follow_a_channel(cluster)), pin!(lag)).await.factor_first().0
 }
 
 impl Follower {

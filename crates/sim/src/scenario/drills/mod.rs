@@ -9,6 +9,7 @@ mod bursts;
 mod careless;
 mod clocks;
 mod clones;
+mod doubts;
 mod feeds;
 mod folds;
 mod following;
@@ -50,6 +51,7 @@ mod stranding;
 mod suspensions;
 mod twins;
 mod unsubscribing;
+mod watching;
 mod witnesses;
 
 use std::rc::Rc;
@@ -217,6 +219,12 @@ pub enum Drill {
     Unsubscribing,
     /// A drill: cluster clients follow a sharded channel through joins and relays
     Followers,
+    /// A drill: the same, while some nodes hear the pool late
+    LaggingFollowers,
+    /// A drill: messages are pipelined behind writes that get `UNKNOWN`
+    OpenWrites,
+    /// A drill: a transaction comes to a node at which its client has abandoned a watch
+    AbandonedWatch,
     /// A drill: scripts publish while their channel's owner is out of reach, and while it leaves
     ScriptMessages,
     /// A drill: a function is replaced while a node's clock stands still
@@ -310,6 +318,7 @@ impl Drill {
             NewerSeats | StarvedGateway | UncarriedReads | SlowCallers => None,
             UndeclaredKeys | BlockedClients | Subscribers | ReplacedFunction | NewEvents => None,
             Expiries | ScriptMessages | AbandonedLoad => None,
+            LaggingFollowers | OpenWrites | AbandonedWatch => None,
             ScatteredShrinking | ExpiredField | Feed | LostRight | CarelessClients => None,
             Relays | Followers | Unsubscribing | UnreadFields | RepeatedReading => None,
             EarlierHeir | HalfABatch => Some(2),
@@ -353,7 +362,7 @@ impl Drill {
         };
         let (segments, partitions) = match self {
             Drill::DeafHeir | Drill::ReturningMembers => (SEGMENTS, 4),
-            Drill::RestartBesideTheEmpty | Drill::ScriptMessages => (SEGMENTS, 2),
+            Drill::RestartBesideTheEmpty | Drill::ScriptMessages | Drill::OpenWrites => (SEGMENTS, 2),
             Drill::GatewaysSearch => (4 * SEGMENTS, 16),
             Drill::CutFrees => (stranding::SEGMENTS, 1),
             Drill::SweptCheckpoint | Drill::MissedByOne | Drill::StoppedInADrain => (SEGMENTS, 2),
@@ -377,7 +386,7 @@ impl Drill {
             Drill::Briefings => briefings::apply(setup),
             Drill::Stalls => stalls::apply(setup),
             Drill::SlowCallers => sharing::apply(setup),
-            Drill::Relays | Drill::Followers => relays::apply(setup),
+            Drill::Relays | Drill::Followers | Drill::LaggingFollowers => relays::apply(setup),
             Drill::Refills => placing::apply(setup),
             Drill::Siblings => siblings::apply(setup),
             Drill::DeletesInABurst => bursts::apply(setup),
@@ -516,6 +525,9 @@ impl Drill {
             Drill::Subscribers => listening::listen_through_faults(cluster).await,
             Drill::Unsubscribing => unsubscribing::unsubscribe_across_a_gap(cluster).await,
             Drill::Followers => following::follow_a_channel(cluster).await,
+            Drill::LaggingFollowers => following::follow_through_lags(cluster).await,
+            Drill::OpenWrites => doubts::publish_behind_an_open_write(cluster).await,
+            Drill::AbandonedWatch => watching::abandon_a_watch(cluster).await,
             Drill::AbandonedLoad => listening::abandon_a_load(cluster).await,
             Drill::ReplacedFunction => listening::call_after_a_pause(cluster).await,
             Drill::CarelessClients => careless::be_careless(cluster).await,
