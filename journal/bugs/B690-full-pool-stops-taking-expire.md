@@ -8,7 +8,7 @@
   But each partition ends with a part-empty segment on each pair that it has written to, and survivors stay on their pair (C21). Four partitions on three pairs can leave more than 2 segments of such ends on a member.
   In both traces, cycles ended with 21 segments listed on two members. Pages and tombstones that have been borrowed count against the same 2.
 - **What to do.** Delete some keys. With a tenth deleted, the script's control took all its 40 at once.
-- **Risk.** `a_full_pool_says_so_and_takes_deadlines` meets this bug: on busy cores it failed 3 runs of 120, at the seventh or eighth key. It was left as it is.
+- **Test.** `a_full_pool_says_so_and_takes_deadlines` has its twenty keys again. From the seventh on, which is the earliest that was seen, a lasting `OOM` is an expected failure, and any other outcome fails.
 - **Script.** `full_pool_stops_taking_expire`.
 
 ## A larger share costs deletes
