@@ -277,6 +277,16 @@ impl Pool {
         self.sync(&member).await
     }
 
+    /// As [`Pool::takes_a_write`], for a verdict that an operator acts on. An idle member with a hung disk answers every read.
+    pub async fn prove_writable(&self, member: MemberId) -> Result<(), PoolError> {
+        match timeout(HANG, self.takes_a_write(member)).await {
+            Some(true) => Ok(()),
+            _ => Err(self
+                .failure(member)
+                .unwrap_or_else(|| self.unreachable(member, "it does not take writes; look at its disk"))),
+        }
+    }
+
     async fn await_sync(self, member: Rc<Member>) {
         self.sync(&member).await;
         member.syncing_since.set(None);

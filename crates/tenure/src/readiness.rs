@@ -2,15 +2,16 @@
 //! the pool can tell when that is safe, so a thread asks it, as `status` does. S225: it asks after a start, and whenever
 //! nobody has used the node for a while. So a fault elsewhere makes no working node unready.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures_util::future::try_join_all;
-use tenure_control::inspect;
-use tenure_host::{now, sleep, timeout};
+use futures_util::future::{join_all, try_join_all};
+use tenure_control::{Overview, inspect};
+use tenure_host::{Stream, now, sleep, timeout};
 use tenure_memory::{Config, Standing};
 use tenure_pool::{Lane, Pool, PoolError, Wanted};
 use tenure_tls::{Tls, Trust};
@@ -83,20 +84,36 @@ fn await_disuse(standing: &Standing, longest: Duration) {
 /// Until the pool could spare any one memory node, or is seen to have no compute node whose clients a stop would harm.
 async fn await_service(pool: &Pool) {
     // Its own board alone shows no beats if it is the one that is cut off.
-    let beats = async || {
+    let board = async || {
         let keepers = pool.board_members();
         try_join_all(keepers.iter().map(|&keeper| pool.link(keeper, Lane::Control))).await.ok()?;
-        Some(inspect(pool).await.ok()?.beats)
+        inspect(pool).await.ok()
     };
     loop {
         let began = now();
-        if tenure_partition::survey(pool).await.is_whole() {
+        let is_whole = tenure_partition::survey(pool).await.is_whole();
+        let pause = LEAST_PAUSE.max(began.elapsed() * PAUSE_FACTOR);
+        let writes = pool.members().into_iter().map(|member| pool.prove_writable(member));
+        if is_whole && try_join_all(writes).await.is_ok() {
             return;
         }
-        let (pause, before) = (LEAST_PAUSE.max(began.elapsed() * PAUSE_FACTOR), beats().await);
+        let before = board().await;
         sleep(pause).await;
-        if before.is_some() && beats().await == before {
+        if let Some((before, after)) = before.zip(board().await)
+            && before.beats == after.beats
+            && have_all_ended(&after).await
+        {
             return;
         }
     }
+}
+
+/// A worker that does not beat may only be paused. One has ended if it has left the board, or nothing listens at its address.
+async fn have_all_ended(board: &Overview) -> bool {
+    let is_refused = async |address: &str| {
+        let knock = async { Stream::connect(address)?.write_all(b"PING\r\n").await };
+        matches!(timeout(LEAST_PAUSE, knock).await, Some(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
+    };
+    let refusals = join_all(board.reports.values().map(|report| is_refused(&report.identity.address))).await;
+    refusals.into_iter().all(|is_refused| is_refused)
 }

@@ -43,8 +43,8 @@ pub struct Args {
 pub struct Survey {
     /// Every partition has a live owner, trusted seats and checked copies, and every memory node is in service.
     ok: bool,
-    /// Some compute node answers `OOM` to puts.
-    pool_full: bool,
+    /// Some compute node answers `OOM` to puts. `None` if none says so, but one has not said.
+    pool_full: Option<bool>,
     copies: u32,
     /// Known to have no second copy.
     single_copy_bytes: u64,
@@ -192,7 +192,7 @@ impl Surveyor {
         let host_warning = host_warning(pool, &wholeness);
         let mut survey = Survey {
             ok: false,
-            pool_full: false,
+            pool_full: None,
             copies,
             single_copy_bytes: if copies == 1 { used_bytes } else { wholeness.single_copy_bytes },
             exposed_bytes: if copies == 1 { used_bytes } else { exposed_bytes },
@@ -243,7 +243,10 @@ impl Surveyor {
             .map(|node| node.counters.nodes_needed);
         survey.nodes_needed =
             shares.reduce(|sum, share| Some(sum? + share?)).flatten().map(|sum| sum.ceil().max(1.0) as u64);
-        survey.pool_full = survey.compute_nodes.iter().any(|node| node.counters.pool_full == Some(true));
+        let running = survey.compute_nodes.iter().filter(|node| node.is_beating());
+        let said = Vec::from_iter(running.map(|node| node.counters.pool_full));
+        survey.pool_full =
+            if said.contains(&Some(true)) { Some(true) } else { said.into_iter().min().flatten() };
         survey
     }
 }
@@ -299,9 +302,9 @@ fn host_warning(pool: &Pool, wholeness: &Wholeness) -> Option<String> {
 async fn memory_node(pool: &Pool, member: MemberId) -> MemoryNode {
     let segment_bytes = u64::from(pool.layout().segment_bytes);
     let (used_segments, error) = match tenure_partition::used_segments(pool, member).await {
-        Ok(used) => (Some(used), None),
+        Ok(used) => (Some(used), pool.prove_writable(member).await.err()),
         Err(tenure_partition::Error::Pool(error)) => (None, Some(error)),
-        Err(_) => (None, None),
+        Err(_) => (None, pool.prove_writable(member).await.err()),
     };
     MemoryNode {
         id: member.0,

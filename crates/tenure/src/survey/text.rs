@@ -24,7 +24,7 @@ impl Display for Survey {
             formatter,
             "Cluster {}{}: {served} of {total} partitions served, {moving} moving; {} compute nodes; {} requests/s",
             if self.ok { "ok" } else { "DEGRADED" },
-            if self.pool_full { ", but FULL" } else { "" },
+            if self.pool_full == Some(true) { ", but FULL" } else { "" },
             self.compute_nodes.iter().filter(|node| node.is_beating()).count(),
             self.compute_nodes.iter().map(|node| node.requests_per_second).sum::<u64>(),
         )?;
@@ -45,7 +45,7 @@ impl Display for Survey {
         if let Some(needed) = self.nodes_needed {
             writeln!(formatter, "Compute nodes that this load needs: {needed}")?;
         }
-        if self.pool_full {
+        if self.pool_full == Some(true) {
             writeln!(formatter, "! the pool is full, so writes get OOM: delete keys, or add memory nodes")?;
         }
         if self.repairing {

@@ -2,10 +2,12 @@
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 use tenure_fleet::{Config, Fleet, NodeId, Reply};
@@ -72,6 +74,12 @@ fn a_restarted_memory_node_is_ready_only_once_the_pool_can_spare_another() {
     succeeds(&format!("repair {pool}"));
     await_readiness(probe);
 
+    // A compute node that is paused has clients to come back to.
+    compute.signal(Signal::STOP);
+    drop(node);
+    let node = start_third(elsewhere);
+    assert_stays_unready(probe);
+
     // With no compute node there is nobody to wait for.
     drop((compute, node));
     let node = start_third(elsewhere);
@@ -132,6 +140,40 @@ fn a_memory_node_waits_for_the_pool_though_its_certificate_does_not_name_what_it
     await_readiness(probe);
 }
 
+/// A library that stalls a memory node's disk while certain files exist.
+fn build_stalls(directory: &TempDir) -> PathBuf {
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/known-bugs/harness/stall.c");
+    let library = directory.path().join("stall.so");
+    assert!(
+        Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success()
+    );
+    library
+}
+
+#[test]
+fn no_stop_is_called_safe_while_an_idle_disk_hangs_in_syncs() {
+    let (directory, ports) = (TempDir::new().unwrap(), [(); 4].map(|()| port()));
+    let [first, second, third, seed] = ports.each_ref().map(|port| port.address);
+    let line = |address: SocketAddr| memory_line(address, &directory.path().join(address.to_string()));
+    let _sound = [first, second].map(|address| Tenure::start(&line(address)));
+    let _node = Tenure::start_with(&line(third), |node| {
+        node.env("LD_PRELOAD", build_stalls(&directory)).env("STALL_DIR", directory.path());
+        node.env("STALL_FROM", "0").env("STALL_TO", "0");
+    });
+    let pool = format!("--pool {first},{second},{third}");
+    succeeds(&format!("init {pool}"));
+    let compute = Tenure::start(&format!("compute --listen {seed} --threads 1 {pool}"));
+    write_keys(seed, "kept");
+    eventually("a safe pool", || (status(&pool)["safe_to_stop_a_memory_node"] == true).then_some(()));
+    drop(compute);
+
+    file(&directory, "journal-sync", "");
+    let status = status(&pool);
+    assert_eq!([&status["safe_to_stop_a_memory_node"], &status["can_lose_a_zone"]], [false; 2]);
+    assert!(status["memory_nodes"][2]["error"].to_string().contains("look at its disk"), "{status}");
+    assert!(status["pool_full"].is_null(), "no compute node has said");
+}
+
 #[test]
 fn tools_name_a_memory_node_whose_disk_hangs_in_reads() {
     let (directory, ports) = (TempDir::new().unwrap(), [(); 4].map(|()| port()));
@@ -147,13 +189,7 @@ fn tools_name_a_memory_node_whose_disk_hangs_in_reads() {
     }
     drop((compute, node));
 
-    let (source, library) = (
-        concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/known-bugs/harness/stall.c"),
-        directory.path().join("stall.so"),
-    );
-    assert!(
-        Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success()
-    );
+    let library = build_stalls(&directory);
     file(&directory, "image-read", "");
     let _node = Tenure::start_with(&line(third), |node| {
         node.env("LD_PRELOAD", &library).env("STALL_DIR", directory.path());
