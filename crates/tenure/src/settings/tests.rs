@@ -77,7 +77,13 @@ fn no_flag_or_variable_shows_a_password_that_it_was_given() {
         if flag.get_value_hint() != ValueHint::AnyPath {
             values.extend(["Sesame@host:1", "host:1,Password=Sesame"]);
         } else if ["secret", "password", "key"].iter().any(|word| name.contains(word)) {
-            values.extend(["Sesame", "ab/Sesame=", "-----BEGIN PRIVATE KEY-----\nSesame/\n"]);
+            values.extend([
+                "Sesame",
+                "ab/Sesame",
+                "/Sesame/ab",
+                "ab/Sesame=",
+                "-----BEGIN PRIVATE KEY-----\nSesame/\n",
+            ]);
         }
         for value in values {
             let joined = format!("{name}={value}");

@@ -104,6 +104,18 @@ fn insist_on_plain(text: &str) -> Result<&str> {
     Ok(text)
 }
 
+fn speaks_of_secret(text: &str) -> bool {
+    ["secret", "password", "key"].iter().any(|word| text.contains(word))
+}
+
+/// A secret in base64 may have slashes, but no dot, and it does not begin with a folder that exists.
+fn looks_like_path(text: &str) -> bool {
+    let mut folders = Path::new(text).ancestors().skip(1).filter(|folder| folder.file_name().is_some());
+    let is_placed = folders.any(Path::exists) || text.starts_with("~/");
+    let is_named = text.contains('.') || text.contains('/') && speaks_of_secret(text);
+    (is_placed || is_named) && text.chars().all(|it| it.is_alphanumeric() || "/._- ~\\".contains(it))
+}
+
 /// A memory node creates a directory that is missing, so a path that is misread would start it empty.
 fn tidy_path<'a>(flag: &Arg, written: &'a str) -> Result<&'a str> {
     let (path, exists) = (unquote(written), |path| Path::new(path).exists());
@@ -117,11 +129,8 @@ fn tidy_path<'a>(flag: &Arg, written: &'a str) -> Result<&'a str> {
     if exists(path) {
         return Ok(path);
     }
-    let names_secret = ["secret", "password", "key"].iter().any(|word| flag.get_id().as_str().contains(word));
-    let looks_like_path =
-        path.contains(['/', '.']) && path.chars().all(|it| it.is_alphanumeric() || "/._- ~\\".contains(it));
     ensure!(
-        !names_secret || looks_like_path || path.is_empty(),
+        !speaks_of_secret(flag.get_id().as_str()) || looks_like_path(path) || path.is_empty(),
         "no file has that name, which is not shown in case it is the secret itself. The secret goes in a file"
     );
     ensure!(!path.contains("://"), "it looks like a URL, and must be a path on this machine");
