@@ -156,6 +156,7 @@ Read these first, in order.
 | [transfer](transfer.md) | Backup, restore and import as ordinary clients; one instant for each slot; following a live source |
 | [history-cursor](history-cursor.md) | Reading the log as a history |
 | [changes-and-standby](changes-and-standby.md) | Following the archive |
+| [promotion](promotion.md) | Making a promotion final, and fixing its target |
 | [archive](archive.md) | The archive, and rewinding from it |
 | [who-costs-most](who-costs-most.md) | Naming the keys and clients that cost most, behind gateways too |
 | [export](export.md) | A way out: export, and the feed that it follows |

@@ -256,6 +256,16 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B923, B924](B923-scans-find-nothing.md) | A scan for one tag, or by a nameless ioredis, found no keys |
 | [B933](B933-safe-on-a-quiet-moment.md) | "Safe to stop" and "ready" went by a quiet moment |
 | [B994](B994-status-hides-a-full-pool.md) | `status` said that the pool was not full when it did not know |
+| [B912](B912-overwrite-wipes-a-promoted-cluster.md) | A process with `--overwrite` wiped a promoted cluster |
+| [B913](B913-promotions-target-moves.md) | A promotion's target moved with the clock |
+| [B914](B914-slow-standby-promotes-early.md) | A planned failover ended early if the standby's clocks were behind |
+| [B915](B915-feed-loses-lines-in-a-socket.md) | The feed lost lines in a socket |
+| [B928](B928-feed-begun-in-a-gap-hides-it.md) | A feed that began during a gap left keys out |
+| [B930](B930-standby-after-an-accepted-loss.md) | After an accepted loss, a standby claimed every write |
+| [B934](B934-a-google-key-is-printed.md) | A Google key was printed |
+| [B967](B967-slow-link-stops-the-archive.md) | A slow link stopped the archive, or a follower |
+| [B968](B968-folder-markers-hide-the-newest-commit.md) | Objects for folders hid the newest commit |
+| [B979](B979-overwrite-forgets-the-delay.md) | `--overwrite` forgot the delay |
 | [B520](B520-gathered-replies-have-no-limit.md) | `MGET` over several slots has no limit on memory |
 | [B521](B521-one-address-of-a-name.md) | Only one address of a name was tried |
 | [B522](B522-unusable-memory-node-stays-ready.md) | A memory node that nobody could use stayed ready |

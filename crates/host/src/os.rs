@@ -25,6 +25,7 @@ use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
+pub use self::far_end::has_unread;
 pub use self::long_turns::turn_overrun;
 use crate::descriptors::{self, Counted};
 use crate::waiting::Waiter;

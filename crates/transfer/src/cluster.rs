@@ -94,6 +94,11 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// Another client, which asks `bar` before each write.
+    pub fn barred_by(&self, bar: impl Bar + 'static) -> Cluster {
+        Cluster { bar: Some(Arc::new(bar)), ..self.clone() }
+    }
+
     /// What an archive knows it by.
     pub fn source(&mut self) -> Result<Source> {
         let pool = self.pool.clone().context("the cluster runs an earlier release; upgrade it first")?;

@@ -1,7 +1,8 @@
 //! What the kernel can tell of a connection's other end, if that is on this machine too.
 
-use std::io::{Read, Write};
+use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsFd;
 
 use bytes::{Buf, BufMut};
 use rustix::ioctl::{Getter, ioctl};
@@ -18,12 +19,17 @@ const STATE_AT: usize = HEADER_BYTES + 1;
 const UNREAD_AT: usize = HEADER_BYTES + 56;
 const CLOSE_WAIT: u8 = 8;
 
+/// Whether anything that was sent on a Unix socket still waits for its reader.
+pub fn has_unread(socket: impl AsFd) -> io::Result<bool> {
+    // SAFETY: this request writes one int.
+    Ok(unsafe { ioctl(socket, Getter::<SIOCOUTQ, i32>::new()) }? > 0)
+}
+
 /// For a socket whose sending half is closed. `None` if that cannot be told.
 pub fn has_read_all(socket: &Socket) -> Option<bool> {
     let (near, far) = (socket.local_addr().ok()?, socket.peer_addr().ok()?);
     let Some((near, far)) = near.as_socket().zip(far.as_socket()) else {
-        // SAFETY: this request writes one int.
-        return unsafe { ioctl(socket, Getter::<SIOCOUTQ, i32>::new()) }.ok().map(|unread| unread == 0);
+        return has_unread(socket).ok().map(|has_unread| !has_unread);
     };
     let kernel =
         Socket::new(AF_NETLINK.into(), Type::DGRAM.nonblocking(), Some(NETLINK_SOCK_DIAG.into())).ok()?;

@@ -162,7 +162,7 @@ impl Surveyor {
             match reply {
                 Ok(Reply::Array(record)) => {
                     let [_, _, Reply::Bulk(state)] = &record[..] else { continue };
-                    return standby::Summary::decode(state);
+                    return standby::Summary::decode(state, self.pool.generation().into());
                 }
                 Ok(Reply::Nil) => bail!("this cluster is not a standby"),
                 Ok(Reply::Error(text)) if !text.starts_with("MOVED") => failure = anyhow!("{text:?}"),

@@ -3,7 +3,12 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::{Command, Output, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
 
 use serde_json::{Value as Json, json};
 use tenure_conformance::{Connection, Script, Server};
@@ -278,4 +283,53 @@ fn nothing_is_lost_to_a_reader_that_leaves_and_mistakes_are_named() {
         assert!(refused.stdout.is_empty());
     }
     assert_ends(&run(&["--after", before.trim()]), 1, "it is damaged");
+}
+
+/// H17. Node.js and ksh93 make a pair of sockets for a pipe.
+#[test]
+fn nothing_is_lost_to_a_reader_that_leaves_a_socket() {
+    let (cluster, keys) = (Cluster::behind_a_gateway(2), numbered("trip", 100));
+    let (archiver, flags) = (cluster.archiver(&[]), ["--cursor-file", "cursor", "--until"]);
+    cluster.await_cover(0);
+    set_all(&mut cluster.connect(), &keys, "paid");
+    let until = quiet_second();
+    cluster.await_cover(until);
+    drop(archiver);
+    let feed = || cluster.changes(&[&flags[..], &[&until.to_string()]].concat());
+
+    let (near, far) = UnixStream::pair().unwrap();
+    let mut leaver = Running(feed().stdout(OwnedFd::from(near)).spawn().unwrap());
+    let mut lines = BufReader::with_capacity(200, far).lines();
+    assert!(lines.any(|line| line.unwrap().contains("trip:")));
+    // Time in which a feed that does not wait would save its cursor.
+    sleep(Duration::from_secs(1));
+    drop(lines);
+    assert_eq!(leaver.0.wait().unwrap().code(), Some(1));
+
+    let (near, far) = UnixStream::pair().unwrap();
+    let mut again = Running(feed().stdout(OwnedFd::from(near)).spawn().unwrap());
+    let lines = BufReader::new(far).lines().map(Result::unwrap);
+    assert_eq!(lines.filter(|line| line.contains("paid")).count(), keys.len());
+    assert!(again.0.wait().unwrap().success());
+
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let remote = OwnedFd::from(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+    assert_ends(&feed().stdout(remote).output().unwrap(), 1, "use --after");
+}
+
+#[test]
+fn a_key_that_is_given_in_place_of_its_file_is_not_shown() {
+    let (key, listener) = (r#"{"private_key": "Sesame"}"#, TcpListener::bind("127.0.0.1:0").unwrap());
+    // The second is a key that was encoded twice.
+    for (name, value) in
+        [("GOOGLE_SERVICE_ACCOUNT", key), ("GOOGLE_SERVICE_ACCOUNT_KEY", &format!("{key:?}"))]
+    {
+        let mut command = Command::new(TENURE);
+        command.args(["changes", "--from", "gs://bucket/path"]).env_clear().env(name, value);
+        // With these, no other address can be asked.
+        command.env("GOOGLE_BASE_URL", format!("http://{}", listener.local_addr().unwrap()));
+        let refused = command.env("GOOGLE_BEARER_TOKEN", "a-fixed-token").output().unwrap();
+        assert_ends(&refused, 1, "cannot use gs://bucket/path");
+        assert!(!String::from_utf8_lossy(&refused.stderr).contains("Sesame"));
+    }
 }

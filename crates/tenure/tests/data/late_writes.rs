@@ -14,6 +14,7 @@ use tenure_conformance::{Connection, Server};
 use tenure_fleet::{Client, Config, Fleet, NodeId, Port};
 use tenure_resp::Value;
 
+use crate::archive::until;
 #[cfg(feature = "valkey")]
 use crate::follow::Follower;
 use crate::standby::signal;
@@ -238,7 +239,9 @@ fn a_standbys_writer_changes_nothing_after_a_promotion_whether_or_not_it_had_its
 #[test]
 fn a_round_that_was_begun_is_finished_by_the_next_writer_whatever_its_delay() {
     promote_during_a_round(b"saved", |source, standby| {
-        assert_ends(&standby.try_to_follow(source, &["--promote", "--delay", "1h"]), 0, "Promoted");
+        let _delayed = standby.follow(source, &["--delay", "1h"]);
+        until("the round", || standby.connect().insist("GET trip").as_text().map(drop));
+        assert_ends(&standby.run(&["standby", "--promote"]), 0, "Promoted");
         assert_eq!(standby.connect().insist("GET trip").as_text(), Some("saved"));
     });
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value as Json;
+use tenure_archive::Archive;
 use tenure_conformance::{Connection, Script, Server};
 use tenure_fleet::{NodeId, Port};
 use tenure_resp::Value;
@@ -294,4 +295,112 @@ fn a_break_that_outlasts_the_archive_empties_nothing_and_a_delay_keeps_a_bad_wri
     assert_ends(&standby.try_to_follow(&source, &["--promote"]), 0, "Promoted");
     drop(follower);
     assert!(have(&mut copy, &keys[1..], "good"));
+}
+
+/// H45.
+#[test]
+fn nothing_writes_a_promoted_cluster_until_it_is_demoted_and_an_overwrite_applies_once() {
+    let (source, standby) = (Cluster::behind_a_gateway(2), Cluster::behind_a_gateway(2));
+    let (mut client, mut application) = (source.connect(), standby.connect());
+    client.insist("SET fare first");
+    let archiver = source.archiver(&[]);
+    source.await_cover(0);
+    let mut earlier = standby.follow(&source, &["--overwrite", "--delay", "1h"]);
+    standby.await_standby(0);
+    signal(&earlier, Signal::STOP);
+    drop(archiver);
+    let _archiver = Running(source.command(&["archive", "moved"]).spawn().unwrap());
+    let moved = source.directory.path().join("moved");
+    let from_moved =
+        |flags: &[&str]| standby.command(&[&["standby", "--from", moved.to_str().unwrap()], flags].concat());
+    let copy_afresh = |application: &mut Connection| {
+        application.insist("SET stray value");
+        let follower = Running(from_moved(&["--overwrite"]).spawn().unwrap());
+        until("the copy", || (application.insist("GET stray") == Value::Null).then_some(()));
+        standby.await_standby(0);
+        assert!(standby.status(&[]).contains("its delay is 1h"));
+        follower
+    };
+    until("the archive", || moved.join("tenure-archive").exists().then_some(()));
+    // The second is for the same archive.
+    let followers = [(); 2].map(|()| copy_afresh(&mut application));
+
+    assert_ends(&standby.run(&["standby", "--promote"]), 0, "Promoted");
+    application.insist("SET fare second");
+    signal(&earlier, Signal::CONT);
+    assert_eq!(earlier.0.wait().unwrap().code(), Some(1));
+    assert!(followers.into_iter().all(|mut it| it.0.wait().unwrap().code() == Some(1)));
+    // As their units would start them again.
+    for flags in [&["--overwrite"][..], &["--overwrite", "--promote"]] {
+        assert_ends(&standby.try_to_follow(&source, flags), 1, "has been promoted");
+        assert_ends(&from_moved(flags).output().unwrap(), 1, "has been promoted");
+    }
+    assert_eq!(application.insist("GET fare").as_text(), Some("second"));
+    assert_eq!(application.insist("DBSIZE"), Value::Integer(1));
+
+    assert_ends(&standby.run(&["standby", "--demote"]), 0, "can now replace its keys");
+    assert_ends(&from_moved(&[]).output().unwrap(), 1, "already holds keys");
+    let _follower = copy_afresh(&mut application);
+    assert_eq!(application.insist("GET fare").as_text(), Some("first"));
+}
+
+/// H46.
+#[test]
+fn a_promotion_takes_nothing_that_has_become_due_since_its_target_was_fixed() {
+    const DELAY: u32 = 6;
+    let [source, stopped, empty] = [(); 3].map(|()| Cluster::behind_a_gateway(2));
+    let (mut client, delay) = (source.connect(), format!("{DELAY}s"));
+    let fare = |cluster: &Cluster| cluster.connect().insist("GET fare").as_text().map(str::to_owned);
+    client.insist("SET fare good");
+    let archiver = source.archiver(&[]);
+    source.await_cover(0);
+    let follower = stopped.follow(&source, &["--delay", &delay]);
+    stopped.await_standby(quiet_second());
+    drop(follower);
+    // A first try, which fails.
+    let mistyped = empty.run(&["standby", "--from", "nowhere", "--promote", "--delay", &delay]);
+    assert_ends(&mistyped, 1, "It takes no write from 20");
+    let good = quiet_second();
+    client.insist("SET fare bad");
+    source.await_cover(quiet_second() + DELAY + 2);
+
+    assert_ends(&stopped.try_to_follow(&source, &["--promote"]), 0, "as it is");
+    assert_ends(&empty.try_to_follow(&source, &["--promote", "--delay", &delay]), 0, "An earlier try");
+    assert_eq!([fare(&stopped), fare(&empty)], [(); 2].map(|()| Some("good".into())));
+
+    assert_ends(&empty.run(&["standby", "--demote"]), 0, "");
+    let follower = empty.follow(&source, &["--overwrite", "--delay", "0s"]);
+    empty.await_standby(quiet_second());
+    drop((follower, archiver));
+    let promote = |flags: &[&str]| empty.try_to_follow(&source, &[&["--promote", "--until"], flags].concat());
+    assert_ends(&promote(&["now"]), 1, "the standby is not promoted");
+    assert_ends(&promote(&[&good.to_string()]), 1, "may already have writes");
+    assert_eq!(fare(&empty).unwrap(), "bad");
+    assert_ends(&promote(&[&good.to_string(), "--overwrite"]), 0, "Promoted");
+    assert_eq!(fare(&empty).unwrap(), "good");
+}
+
+/// H48.
+#[test]
+fn a_copy_that_begins_during_a_gap_has_the_keys_from_before_it() {
+    let (source, empty, keys) =
+        (Cluster::behind_a_gateway(1), Cluster::behind_a_gateway(2), numbered("trip", 30));
+    let mut client = source.connect();
+    set_all(&mut client, &keys, "old");
+    let (archiver, written) = (source.archiver(&[]), quiet_second());
+    source.await_cover(0);
+    source.await_cover(quiet_second() + 3);
+    drop(archiver);
+    // At the rate below, they are not copied before the test ends.
+    make_a_gap(&mut client, |client| set_all(client, &numbered("ballast", 2000), &"x".repeat(2000)));
+    let archiver = source.archiver(&["--rate", "1KiB"]);
+    let archive = Archive::open(source.history().to_str().unwrap()).unwrap();
+    until("the gap", || archive.newest().unwrap().filter(|newest| newest.all_gaps > 0));
+    drop(archiver);
+
+    let feed = source.changes(&["--match", "trip:*", "--until", &written.to_string()]).output().unwrap();
+    assert_ends(&feed, 0, "");
+    assert_eq!(lines_of(&feed).iter().filter(|line| line["op"] == "set").count(), keys.len());
+    assert_ends(&empty.try_to_follow(&source, &["--promote"]), 0, "any later writes are left out");
+    assert!(have(&mut empty.connect(), &keys, "old"));
 }

@@ -21,7 +21,9 @@ use self::output::Output;
 use crate::log_page::slots_of;
 use crate::parts;
 use crate::replay::copy::Copy;
-use crate::replay::{Mirror, POLL_PERIOD, PageChanges, Stop, advance, await_first_copy, has_pages};
+use crate::replay::{
+    Mirror, POLL_PERIOD, PageChanges, Stop, advance, await_first_copy, before_gaps, has_pages,
+};
 use crate::rewind::newest_for;
 use crate::selection::{Selection, parse_database};
 use crate::warnings::Warnings;
@@ -100,11 +102,15 @@ pub fn run(args: Args) -> Result<()> {
             commit: archive.commit_before(&newest_for(archive, since)?, since)?,
             is_copy_due: false,
         },
-        (None, None) => Cursor { feed, commit: await_first_copy(archive, &stop)?.number, is_copy_due: true },
+        (None, None) => Cursor { feed, commit: commit_to_copy(archive, &stop)?.number, is_copy_due: true },
     };
     let last = archive.kept_commit(cursor.commit)?;
     ensure!(resumed.is_some() || last.is_some(), "that time is about to be older than the archive keeps");
     let (since, output) = (since.filter(|_| resumed.is_none()).unwrap_or_default(), Output::open()?);
+    ensure!(
+        file.is_none() || output.can_confirm(),
+        "standard output is a network's socket, so nothing shows which lines have been taken; keep the `cursor` lines, and use --after"
+    );
     if resumed.is_some() {
         output.drop_torn_line().context("cannot go on in the file of standard output")?;
     }
@@ -129,6 +135,11 @@ pub fn run(args: Args) -> Result<()> {
     printer.follow(follower, until)
 }
 
+fn commit_to_copy(archive: &Archive, stop: &Stop) -> Result<Commit> {
+    let newest = await_first_copy(archive, stop)?;
+    before_gaps(archive, &newest, newest.clone())
+}
+
 /// Its reader may have stalled. It is safe to end at any moment.
 fn end_soon_after(stop: Stop) {
     thread::spawn(move || {
@@ -146,12 +157,20 @@ impl<'a> Printer<'a> {
         let follower = Follower::after(self.archive, &last)?;
         let lacking = follower.lacking();
         (self.last, self.mirror) = (last, None);
-        // With a copy, those partitions' keys merely come later.
-        if !is_copy_due && self.since > Second::default() {
-            self.tell_gaps(&Vec::from_iter(lacking.iter().map(|&partition| (partition, self.since))))?;
+        // H48. Any other cursor has passed their lines.
+        if is_copy_due || self.since > Second::default() {
+            let after = if is_copy_due { Second(0) } else { self.since };
+            self.tell_gaps(&Vec::from_iter(lacking.iter().map(|&partition| (partition, after))))?;
         }
         let first = Cursor { feed: self.feed, commit: self.last.number, is_copy_due };
-        self.file.iter_mut().filter(|file| !file.exists()).try_for_each(|file| file.save(first))?;
+        if let Some(file) = self.file.as_mut().filter(|file| !file.exists()) {
+            // H17: going on from a cursor with no copy would skip those lines.
+            if !is_copy_due && !lacking.is_empty() {
+                self.output
+                    .confirm(&Line::Cursor { cursor: first.text(), time: self.last.coverage.until })?;
+            }
+            file.save(first)?;
+        }
         if is_copy_due {
             let whole = (0..self.archive.partitions()).filter(|it| lacking.binary_search(it).is_err());
             self.copy(&Vec::from_iter(whole))?;
@@ -163,13 +182,13 @@ impl<'a> Printer<'a> {
     fn begin_afresh(&mut self) -> Result<Follower<'a>> {
         self.output.line(&Line::Gap { slots: slots_of(&[0], 1), after: None })?;
         self.pass_gap("the cursor is older than the archive keeps")?;
-        self.begin(await_first_copy(self.archive, &self.stop)?, true)
+        self.begin(commit_to_copy(self.archive, &self.stop)?, true)
     }
 
     fn tell_gaps(&mut self, gaps: &[(u16, Second)]) -> Result<()> {
         for &(partition, after) in gaps {
             let slots = slots_of(&[partition], self.archive.partitions());
-            self.output.line(&Line::Gap { slots, after: Some(after) })?;
+            self.output.line(&Line::Gap { slots, after: Some(after).filter(|after| after.0 > 0) })?;
         }
         if gaps.is_empty() { Ok(()) } else { self.pass_gap("the archive lacks some changes") }
     }

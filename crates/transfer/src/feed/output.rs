@@ -9,6 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use memmap2::Mmap;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{OFlags, fcntl_getfl};
+use rustix::net::AddressFamily;
+use rustix::net::sockopt::{socket_domain, socket_error};
 use serde::Serialize;
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -16,10 +18,20 @@ const LOOK_PERIOD: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 const LINE_START: &[u8] = br#"{"op":""#;
 const CLOSED: &str = "standard output was closed";
 
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Pipe,
+    /// What Node.js and ksh93 make for a pipe.
+    LocalSocket,
+    NetworkSocket,
+    File,
+    /// Such as a terminal.
+    Device,
+}
+
 pub(super) struct Output {
     writer: BufWriter<File>,
-    is_pipe: bool,
-    is_file: bool,
+    kind: Kind,
 }
 
 /// The error is not kept, since the binary takes a broken pipe for a reader that has seen enough.
@@ -33,15 +45,24 @@ fn explain(error: io::Error) -> anyhow::Error {
 impl Output {
     pub fn open() -> Result<Output> {
         let file = File::from(io::stdout().as_fd().try_clone_to_owned().context(CLOSED)?);
-        let kind = file.metadata()?.file_type();
-        let writer = BufWriter::with_capacity(BUFFER_BYTES, file);
-        Ok(Output { writer, is_pipe: kind.is_fifo(), is_file: kind.is_file() })
+        let kind = match file.metadata()?.file_type() {
+            kind if kind.is_fifo() => Kind::Pipe,
+            kind if kind.is_file() => Kind::File,
+            kind if !kind.is_socket() => Kind::Device,
+            _ if socket_domain(&file)? == AddressFamily::UNIX => Kind::LocalSocket,
+            _ => Kind::NetworkSocket,
+        };
+        Ok(Output { writer: BufWriter::with_capacity(BUFFER_BYTES, file), kind })
+    }
+
+    pub fn can_confirm(&self) -> bool {
+        self.kind != Kind::NetworkSocket
     }
 
     /// A run that was killed may have left the start of a line, which would spoil the first of this one.
     pub fn drop_torn_line(&self) -> Result<()> {
         let file = self.writer.get_ref();
-        if !self.is_file || !fcntl_getfl(file)?.contains(OFlags::APPEND) {
+        if self.kind != Kind::File || !fcntl_getfl(file)?.contains(OFlags::APPEND) {
             return Ok(());
         }
         // Standard output itself cannot be read.
@@ -72,18 +93,32 @@ impl Output {
         self.await_reader()?;
         self.line(last)?;
         self.await_reader()?;
-        if self.is_file { self.writer.get_ref().sync_data().map_err(explain) } else { Ok(()) }
+        if self.kind == Kind::File { self.writer.get_ref().sync_data().map_err(explain) } else { Ok(()) }
     }
 
     fn await_reader(&mut self) -> Result<()> {
         self.flush()?;
-        while self.is_pipe && rustix::io::ioctl_fionread(self.writer.get_ref())? > 0 {
+        while self.has_unread()? {
             // It may have read the rest, and only then have gone.
-            if self.is_closed(&LOOK_PERIOD) && rustix::io::ioctl_fionread(self.writer.get_ref())? > 0 {
+            if self.is_closed(&LOOK_PERIOD) && self.has_unread()? {
                 bail!(CLOSED);
             }
         }
         Ok(())
+    }
+
+    fn has_unread(&self) -> Result<bool> {
+        let file = self.writer.get_ref();
+        match self.kind {
+            Kind::Pipe => Ok(rustix::io::ioctl_fionread(file)? > 0),
+            Kind::LocalSocket => {
+                let has_unread = tenure_host::os::has_unread(file)?;
+                // A reader that goes empties the socket. If that drops anything, it has left an error first.
+                ensure!(socket_error(file)?.is_ok(), CLOSED);
+                Ok(has_unread)
+            }
+            _ => Ok(false),
+        }
     }
 
     /// Waits so long, unless the reader goes.

@@ -51,6 +51,21 @@ pub(crate) fn await_first_copy(archive: &Archive, stop: &Stop) -> Result<Commit>
     }
 }
 
+/// H48: a copy begins where no partition is in a gap, since that gap may never end. It is `wanted` if no such commit is kept.
+pub(crate) fn before_gaps(archive: &Archive, newest: &Commit, wanted: Commit) -> Result<Commit> {
+    let mut last = wanted.clone();
+    while !Follower::after(archive, &last)?.lacking().is_empty() {
+        let covered = last.coverage.spans().pop().map(|span| *span.end());
+        let Some(covered) = covered.filter(|&it| newest.coverage.check(it).is_ok()) else {
+            return Ok(wanted);
+        };
+        let earlier = archive.kept_commit(archive.commit_before(newest, covered)?)?;
+        let Some(earlier) = earlier.filter(|it| it.number < last.number) else { return Ok(wanted) };
+        last = earlier;
+    }
+    Ok(last)
+}
+
 /// It outlasts an outage of the store.
 pub(crate) fn advance(follower: &mut Follower<'_>, warnings: &mut Warnings) -> Result<Next> {
     match follower.advance() {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
@@ -12,31 +12,32 @@ use tenure_commands::Database;
 use tenure_resp::key_slot;
 use tracing::{info, warn};
 
+use super::goal::{Goal, SILENCE, second_of};
 use super::requests::Writer;
 use super::round::{Round, Slot};
 use super::state::{Position, Term};
 use crate::catalog::{Catalog, Copied};
 use crate::cluster::Cluster;
-use crate::deadlines::time_of;
 use crate::destination::{Existing, Loader};
 use crate::log_page::{first_slot, partition_of, slots_of};
 use crate::options::Options;
 use crate::pace::Pace;
 use crate::record::is_data;
 use crate::replay::copy::Copy;
-use crate::replay::{Mirror, POLL_PERIOD, PageChanges, Stop, advance, await_first_copy, has_pages};
+use crate::replay::{
+    Mirror, POLL_PERIOD, PageChanges, Stop, advance, await_first_copy, before_gaps, has_pages,
+};
 use crate::warnings::Warnings;
 
 const JOB_SLOTS: usize = 256;
 const JOB_BYTES: usize = 1 << 20;
-/// A promotion takes an archive that has had nothing new for so long to have ended.
-const SILENCE: Duration = Duration::from_secs(5);
 
 pub(super) struct Copier<'a> {
     archive: &'a Archive,
     term: &'a Arc<Term>,
     stop: &'a Stop,
-    delay: Duration,
+    /// Of a promotion. Without one, it follows for ever, with the state's delay.
+    goal: Option<Goal>,
     /// One for each job.
     clients: Vec<Cluster>,
     pace: Pace,
@@ -60,7 +61,7 @@ impl<'a> Copier<'a> {
         cluster: &Cluster,
         options: &Options,
         stop: &'a Stop,
-        delay: Duration,
+        goal: Option<Goal>,
     ) -> Copier<'a> {
         let (clients, pace) = (vec![term.client(cluster); options.jobs.into()], Pace::unseen(options.rate));
         let (last, newest, lacking, round, done, unsure_until, mirror) = Default::default();
@@ -68,7 +69,7 @@ impl<'a> Copier<'a> {
             archive,
             term,
             stop,
-            delay,
+            goal,
             clients,
             pace,
             last,
@@ -81,23 +82,34 @@ impl<'a> Copier<'a> {
         }
     }
 
-    /// Returns when it is told to stop. A promotion also returns when it has taken all that it can.
-    pub fn run(&mut self, is_promotion: bool) -> Result<()> {
+    /// Returns when it is told to stop. A promotion also returns when it has taken all that it can, and says whether that is
+    /// all that it wanted.
+    pub fn run(&mut self) -> Result<bool> {
         let (state, mut warnings) = (self.term.state(), Warnings::default());
+        if let Some(Goal::Commit(commit)) = self.goal
+            && state.is_whole()
+            && state.done == Some(Position { commit, batches: 0 })
+        {
+            // The archive need not keep it.
+            return Ok(true);
+        }
         let kept = state.done.map(|done| self.archive.kept_commit(done.commit)).transpose()?;
         let mut follower = match kept.flatten().zip(state.done) {
             Some((last, done)) => self.resume(last, done, state.intended)?,
             None => self.begin_afresh(state.done.is_some())?,
         };
-        let (goal, mut heard_at, mut held) = (self.now()?.next(), Instant::now(), None);
+        let (mut heard_at, mut held, mut has_reached_goal) = (Instant::now(), None, false);
         while !self.stop.is_asked() {
-            if is_promotion && self.last.coverage.until >= goal && self.end() >= self.unsure_until {
+            has_reached_goal = self.goal.as_mut().is_some_and(|goal| goal.is_reached(&self.last));
+            if has_reached_goal && self.end() >= self.unsure_until {
                 break;
             }
             self.term.check()?;
+            // Before the look, or a long round or a pause would pass for the archive's silence.
+            let is_last_look = self.goal.is_some() && heard_at.elapsed() >= SILENCE;
             let next = match held.take() {
                 Some(step) => Next::Step(step),
-                None if is_promotion => follower.advance()?,
+                None if self.goal.is_some() => follower.advance()?,
                 None => advance(&mut follower, &mut warnings)?,
             };
             match next {
@@ -107,22 +119,31 @@ impl<'a> Copier<'a> {
                     continue;
                 }
                 Next::Step(step) => held = Some(step),
-                Next::Expired => follower = self.begin_afresh(true)?,
+                Next::Expired => (follower, heard_at) = (self.begin_afresh(true)?, Instant::now()),
+                Next::NotYet if is_last_look => {
+                    ensure!(
+                        self.end() >= self.unsure_until,
+                        "the archive lacks a commit that the standby has begun to take; leave out --from"
+                    );
+                    break;
+                }
                 Next::NotYet => {}
             }
             if self.end() >= self.unsure_until {
                 self.write(self.end(), &[])?;
-                if is_promotion && (held.is_some() || heard_at.elapsed() >= SILENCE) {
-                    break;
-                }
             }
             sleep(POLL_PERIOD);
         }
-        if self.end() >= self.unsure_until { self.write(self.end(), &[]) } else { Ok(()) }
+        if self.end() >= self.unsure_until {
+            self.write(self.end(), &[])?;
+        }
+        Ok(has_reached_goal)
     }
 
-    fn now(&mut self) -> Result<Second> {
-        time_of(&mut self.clients[0]).map(|unix_ms| Second::of_ms(unix_ms as u64))
+    /// The latest second whose writes a delayed standby may have, if it is following.
+    fn latest_due(&mut self) -> Result<Option<Second>> {
+        let delay = Some(self.term.state().delay_seconds).filter(|&delay| delay > 0 && self.goal.is_none());
+        delay.map(|delay| Ok(second_of(&mut self.clients[0])?.less(delay))).transpose()
     }
 
     fn end(&self) -> Position {
@@ -139,22 +160,26 @@ impl<'a> Copier<'a> {
 
     /// Every partition is copied, over whatever the cluster holds.
     fn begin_afresh(&mut self, has_expired: bool) -> Result<Follower<'a>> {
+        let newest = await_first_copy(self.archive, self.stop)?;
+        let number = match (self.goal, self.latest_due()?) {
+            (Some(Goal::Commit(number)), _) => number,
+            (_, Some(wanted)) => {
+                let spans = newest.coverage.spans();
+                let before =
+                    spans.iter().rfind(|span| *span.start() <= wanted).map(|span| wanted.min(*span.end()));
+                self.archive.commit_before(&newest, before.unwrap_or(*spans[0].start()))?
+            }
+            _ => newest.number,
+        };
+        let Some(last) = self.archive.kept_commit(number)? else {
+            bail!("the standby needs a copy as of a time that the archive no longer keeps")
+        };
         if has_expired {
             warn!(
                 "the standby is further behind than the archive keeps, so every partition is copied afresh"
             );
         }
-        let mut last = await_first_copy(self.archive, self.stop)?;
-        if !self.delay.is_zero() {
-            let (spans, wanted) = (last.coverage.spans(), self.now()?.less(self.delay.as_secs()));
-            let before =
-                spans.iter().rfind(|span| *span.start() <= wanted).map(|span| wanted.min(*span.end()));
-            let number = self.archive.commit_before(&last, before.unwrap_or(*spans[0].start()))?;
-            let Some(earlier) = self.archive.kept_commit(number)? else {
-                bail!("--delay reaches past what the archive keeps")
-            };
-            last = earlier;
-        }
+        let last = before_gaps(self.archive, &newest, last)?;
         let (done, partitions) = (Position { commit: last.number, batches: 0 }, 0..self.archive.partitions());
         self.term.save(|state| {
             (state.done, state.intended, state.until) = (Some(done), done, last.coverage.until);
@@ -165,17 +190,19 @@ impl<'a> Copier<'a> {
 
     /// H19. What completes the archive's first copy, or a round that has been begun, cannot wait.
     fn is_due(&mut self, commit: &Commit) -> Result<bool> {
-        if self.delay.is_zero() || !self.last.is_begun() || self.end() < self.unsure_until {
-            return Ok(true);
-        }
+        let may_wait = self.last.is_begun() && self.end() >= self.unsure_until;
+        let Some(latest) = self.latest_due()?.filter(|_| may_wait) else { return Ok(true) };
         if commit.written_before(&self.newest).is_none() {
             self.newest = self.archive.newest()?.unwrap_or_default();
         }
-        let latest = self.now()?.less(self.delay.as_secs());
         Ok(commit.written_before(&self.newest).is_some_and(|second| second <= latest))
     }
 
     fn take(&mut self, Step { commit, batches, gaps, whole_again }: Step, has_more: bool) -> Result<()> {
+        assert!(
+            !matches!(self.goal, Some(Goal::Commit(last)) if commit.number > last),
+            "H46: it ends at its goal"
+        );
         let mut values =
             batches.iter().flat_map(|batch| &batch.keys).filter_map(|(_, stored)| stored.as_ref());
         if self.mirror.is_none() && values.any(has_pages) {

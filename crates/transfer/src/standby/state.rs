@@ -12,6 +12,7 @@ use tenure_archive::Second;
 use tenure_commands::Database;
 use tenure_resp::{SLOT_COUNT, Value, key_slot, tag_of};
 
+use super::marks;
 use crate::cluster::Cluster;
 use crate::connection::printable;
 use crate::deadlines::time_of;
@@ -46,6 +47,7 @@ pub(super) struct Position {
 /// The order of its fields is the stored format.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct State {
+    /// Its id, or 0 once it has been demoted.
     pub archive: u64,
     /// The pool's. After an accepted loss, the rest may be untrue.
     pub generation: u64,
@@ -65,36 +67,49 @@ pub(super) struct State {
     pub catalog_until_ms: i64,
 }
 
-impl State {
-    pub fn read(cluster: &mut Cluster) -> Result<Option<State>> {
-        let key = state_key();
-        let reply = cluster
-            .pipeline(&[key_slot(&key)], |_, connection| connection.queue(&[b"TENURE.DUMP", &key[..]]))?;
-        match (&reply[0], reply[0].as_array()) {
-            (Value::Null, _) => Ok(None),
-            (_, Some([_, _, Value::Bulk(bytes)])) => State::decode(bytes).map(Some),
-            (Value::Error(text), _) => bail!("cannot read the standby's state: {}", printable(text)),
-            _ => bail!("the reply to TENURE.DUMP is malformed"),
+/// The values of some of the cluster's own keys.
+pub(super) fn read_keys(cluster: &mut Cluster, keys: &[Bytes]) -> Result<Vec<Option<Bytes>>> {
+    let slots = Vec::from_iter(keys.iter().map(|key| key_slot(key)));
+    let replies = cluster
+        .pipeline(&slots, |index, connection| connection.queue(&[b"TENURE.DUMP", &keys[index][..]]))?;
+    let value = |reply: &Value| match (reply, reply.as_array()) {
+        (Value::Null, _) => Ok(None),
+        (_, Some([_, _, Value::Bulk(bytes)])) => Ok(Some(bytes.clone())),
+        (Value::Error(text), _) => bail!("cannot read the standby's state: {}", printable(text)),
+        _ => bail!("the reply to TENURE.DUMP is malformed"),
+    };
+    replies.iter().map(value).collect()
+}
+
+/// Gives each of them that value.
+pub(super) fn write_keys(cluster: &mut Cluster, keys: &[Bytes], value: &[u8]) -> Result<()> {
+    let load = |index: usize, _| vec![&b"TENURE.LOAD"[..], &keys[index], b"0", b"0", value];
+    for reply in write(cluster, &Vec::from_iter(keys), Runs::AtLeastOnce, load)? {
+        if let Value::Error(text) = reply {
+            bail!("cannot write the standby's state: {}", printable(&text));
         }
     }
+    Ok(())
+}
 
-    fn decode(bytes: &[u8]) -> Result<State> {
+impl State {
+    pub fn read(cluster: &mut Cluster) -> Result<Option<State>> {
+        read_keys(cluster, &[state_key()])?.remove(0).map(|bytes| State::decode(&bytes)).transpose()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<State> {
         let fields = bytes.strip_prefix(&[FORMAT]).and_then(|fields| postcard::from_bytes(fields).ok());
         fields.context("the standby's state is damaged, or of a later release")
     }
 
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![FORMAT]).expect("a vector takes anything")
+    }
+
     /// `bar` sees the stored one first.
     fn write(&self, cluster: &mut Cluster, bar: impl Bar + 'static) -> Result<()> {
-        let (key, bytes) = (state_key(), postcard::to_extend(self, vec![FORMAT])?);
         cluster.bar = Some(Arc::new(bar));
-        match write(cluster, &[&key], Runs::AtLeastOnce, |_, _| {
-            vec![b"TENURE.LOAD", &key, b"0", b"0", &bytes]
-        })?
-        .remove(0)
-        {
-            Value::Error(text) => bail!("cannot write the standby's state: {}", printable(&text)),
-            _ => Ok(()),
-        }
+        write_keys(cluster, &[state_key()], &self.encode())
     }
 
     pub fn is_whole(&self) -> bool {
@@ -121,9 +136,8 @@ struct Holding {
 
 impl Bar for Holding {
     fn bars(&self, cluster: &mut Cluster, keys: &[&Bytes]) -> Result<Vec<bool>> {
-        let stored = State::read(cluster)?;
-        let is_ours = stored.as_ref().is_some_and(|stored| stored.writer == self.writer);
-        ensure!(is_ours || self.or_else == Some(stored), Displaced);
+        let is_ours = State::read(cluster)?.is_some_and(|stored| stored.writer == self.writer);
+        ensure!(is_ours || self.or_else.is_some() && self.or_else == Some(marks::find(cluster)?), Displaced);
         Ok(vec![false; keys.len()])
     }
 }
@@ -138,6 +152,7 @@ pub(super) struct Term {
 
 impl Term {
     pub fn begin(cluster: &Cluster, stored: Option<State>, state: State) -> Result<Arc<Term>> {
+        assert!(stored.as_ref().is_none_or(|stored| !stored.is_promoted), "H45: a promotion is final");
         let (writer, mut cluster) = (rand::random::<u64>().max(1), cluster.clone());
         let catalog_until_ms = stored.as_ref().map_or(0, |stored| stored.catalog_until_ms);
         let state = State { writer, catalog_until_ms, ..state };
@@ -156,9 +171,7 @@ impl Term {
 
     /// A client whose writes fail once the term is over.
     pub fn client(&self, cluster: &Cluster) -> Cluster {
-        let mut client = cluster.clone();
-        client.bar = Some(Arc::new(Holding { writer: self.writer, or_else: None }));
-        client
+        cluster.barred_by(Holding { writer: self.writer, or_else: None })
     }
 
     pub fn fail(&self, error: Error) {
@@ -196,8 +209,10 @@ impl Term {
 #[derive(Default, Serialize)]
 pub struct Summary {
     pub promoted: bool,
-    /// It has every write that was answered before this Unix second. `None` while any partition is being copied.
+    /// It has every write that was answered before this Unix second. `None` while any partition is being copied, and after a loss.
     pub until: Option<Second>,
+    /// Its cluster has accepted a loss, or its pool was renamed, since it was copied.
+    pub has_lost: bool,
     /// How long ago that was, by this machine's clock.
     pub lag_seconds: Option<u64>,
     pub delay_seconds: u64,
@@ -205,16 +220,20 @@ pub struct Summary {
 }
 
 impl Summary {
-    /// From the value of [`state_key`].
-    pub fn decode(bytes: &[u8]) -> Result<Summary> {
-        State::decode(bytes).map(|state| Summary::of(&state))
+    /// From the value of [`state_key`], and the pool's present generation.
+    pub fn decode(bytes: &[u8], generation: u64) -> Result<Summary> {
+        let state = State::decode(bytes)?;
+        ensure!(state.archive != 0, "this cluster is not a standby");
+        Ok(Summary::of(&state, generation))
     }
 
-    pub(super) fn of(state: &State) -> Summary {
-        let until = Some(state.until).filter(|_| state.is_whole());
+    pub(super) fn of(state: &State, generation: u64) -> Summary {
+        let has_lost = state.generation < generation;
+        let until = Some(state.until).filter(|_| state.is_whole() && !has_lost);
         Summary {
             promoted: state.is_promoted,
             until,
+            has_lost,
             lag_seconds: until
                 .filter(|_| !state.is_promoted)
                 .map(|until| Second::now().less(until.0.into()).0.into()),
@@ -226,6 +245,12 @@ impl Summary {
 
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.has_lost {
+            return formatter.write_str(match self.promoted {
+                true => "Standby: promoted. It has since accepted a loss, or its pool was renamed",
+                false => "! the standby has accepted a loss, or its pool was renamed; `tenure standby` copies it afresh",
+            });
+        }
         let Some(until) = self.until else {
             return write!(
                 formatter,
