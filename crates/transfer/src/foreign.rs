@@ -8,19 +8,20 @@ use std::collections::btree_map::Entry;
 use std::hash::{BuildHasher, RandomState};
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use tenure_commands::{Database, STRING, may_have_field_deadlines, rebuild};
 use tenure_resp::{SLOT_COUNT, Value, key_slot};
 
 use crate::cluster::PATIENCE;
-use crate::connection::{Connection, printable};
+use crate::connection::Connection;
 use crate::fuse::Fuse;
 use crate::libraries::LIST;
 use crate::node::Node;
-use crate::parts::{is_large, parts_of, staging_prefix};
+use crate::parts::{is_large, parts_of};
 use crate::permit::Permit;
 use crate::record::Record;
+use crate::staging::{Staging, insist_on_success};
 
 /// On one connection.
 const MOST_UNANSWERED_BYTES: usize = 256 << 10;
@@ -104,6 +105,10 @@ impl Foreign {
             let pipe = self.pipe_for(database, key)?;
             let change = pipe.prepare(&record, &permit)?;
             pipe.add(change);
+            // Or its staging key could expire while the next one is built.
+            if is_large(&record) {
+                self.drain(&permit)?;
+            }
         }
         for stored in gone {
             let (database, key) = Database::of(stored);
@@ -111,9 +116,13 @@ impl Foreign {
             change.push(&[b"UNLINK", key]);
             self.pipe_for(database, key)?.add(change);
         }
+        self.drain(&permit)
+    }
+
+    fn drain(&mut self, permit: &Permit) -> Result<()> {
         let (mut left, mut progressed_at) = (usize::MAX, Instant::now());
         while left > 0 {
-            self.pipes.values_mut().try_for_each(|pipe| pipe.advance(&permit))?;
+            self.pipes.values_mut().try_for_each(|pipe| pipe.advance(permit))?;
             self.pipes.values_mut().try_for_each(Pipe::settle)?;
             if std::mem::replace(&mut left, self.pipes.values().map(Pipe::unwritten).sum()) > left {
                 progressed_at = Instant::now();
@@ -205,22 +214,23 @@ impl Pipe {
             }
             return Ok(change);
         }
-        change.push(&[b"UNLINK", key]);
         if let Some(parts) = parts {
-            // The same in every run, so that the next removes what a stopped one has left.
-            let staging = [staging_prefix(key_slot(key)).as_bytes(), key].concat();
-            let mut stage = |command: &[&[u8]]| permit.check().and_then(|()| self.send(key, command));
-            stage(&[b"UNLINK", &staging])?;
-            change.push(&[b"RENAME", &staging, key]);
+            assert!(self.watched.is_empty() && self.unanswered.is_empty(), "staging ends any watch");
+            let mut staging = Staging::new(&mut self.connection, permit, key);
+            let name = staging.name.clone().into_bytes();
+            // If the staging key has gone, this fails, and the key is kept.
+            change.push(&[b"RENAME", &name, key]);
+            change.push(&[b"PERSIST", key]);
             if may_have_field_deadlines(*kind) {
                 // This field keeps the key there to be renamed, should all the others expire.
                 let anchor = format!("tenure:{:x}", RandomState::new().hash_one(()));
-                stage(&[b"HSET", &staging, anchor.as_bytes(), b""])?;
+                staging.add(&[b"HSET", &name, anchor.as_bytes(), b""])?;
                 change.push(&[b"HDEL", key, anchor.as_bytes()]);
             }
-            rebuild(&staging, *kind, &parts, &mut stage)?;
-            self.settle()?;
+            rebuild(&name, *kind, &parts, &mut |command| staging.add(command))?;
+            staging.commit()?;
         } else {
+            change.push(&[b"UNLINK", key]);
             rebuild(key, *kind, &[value], &mut |command| {
                 change.push(command);
                 anyhow::Ok(())
@@ -289,7 +299,8 @@ impl Pipe {
                 Value::Array(replies) => {
                     let sent = std::mem::take(&mut self.sent);
                     let keys = sent.iter().flat_map(|change| change.commands.iter().map(|_| &change.key));
-                    keys.zip(&replies).try_for_each(|(key, reply)| self.insist_on_success(key, reply))?;
+                    keys.zip(&replies)
+                        .try_for_each(|(key, reply)| insist_on_success(&self.connection, key, reply))?;
                     self.at_once = MOST_KEYS_AT_ONCE.min(2 * self.at_once);
                 }
                 // A watched key has expired, or been written.
@@ -297,15 +308,10 @@ impl Pipe {
                     self.at_once = self.at_once.div_ceil(2);
                     std::mem::take(&mut self.sent).into_iter().for_each(|change| self.add(change));
                 }
-                reply => self.insist_on_success(&key, &reply)?,
+                reply => insist_on_success(&self.connection, &key, &reply)?,
             }
         }
         ensure!(self.sent.is_empty(), "the reply to EXEC is malformed");
         Ok(())
-    }
-
-    fn insist_on_success(&self, key: &[u8], reply: &Value) -> Result<()> {
-        let Value::Error(text) = reply else { return Ok(()) };
-        bail!("{} refused \"{}\": {}", self.connection.address(), key.escape_ascii(), printable(text))
     }
 }

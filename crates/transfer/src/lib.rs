@@ -43,6 +43,7 @@ mod snapshot;
 mod source;
 mod source_hash;
 mod spill;
+mod staging;
 pub mod standby;
 mod unnamed_file;
 mod warnings;

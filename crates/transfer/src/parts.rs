@@ -30,7 +30,7 @@ const BUNDLE: u8 = 4;
 /// Storing one takes a node a few milliseconds.
 const PART_BYTES: usize = 128 << 10;
 /// After the latest part. It outlasts the tool's patience with a request.
-const STAGING_LIFE: Duration = Duration::from_secs(300);
+pub(crate) const STAGING_LIFE: Duration = Duration::from_secs(300);
 const NO_PAGES: Inline = Inline { max_record_bytes: usize::MAX };
 
 /// The [sheaves](tenure_commands::encode_whole) of one collection.

@@ -21,8 +21,6 @@ use crate::wholeness::DataSet;
 use crate::{ranges, spill};
 
 const SCAN_KEYS: &str = "1000";
-/// Stands for the present where a source gives only the time left. Zero would mean no deadline.
-const RELATIVE_ORIGIN_MS: u64 = 1;
 /// How often a connection asks whether the source is still whole, so that an import which cannot succeed stops early.
 const CONFIRMATION_PAUSE: Duration = Duration::from_millis(100);
 const TYPE_CHANGED: &str = "its type changed while it was read";
@@ -41,8 +39,9 @@ pub(crate) struct Source {
     pub data_set: DataSet,
     selected: Database,
     confirmed_at: Instant,
-    /// Before Redis 7 there is only `PTTL`, which is added to [`RELATIVE_ORIGIN_MS`].
+    /// Before Redis 7 there is only `PTTL`, which is added to [`Source::own_time_ms`].
     has_absolute_deadlines: bool,
+    opened_at: Instant,
     has_field_deadlines: bool,
 }
 
@@ -71,8 +70,14 @@ impl Source {
             selected: Database::MAIN,
             confirmed_at: Instant::now(),
             has_absolute_deadlines,
+            opened_at: Instant::now(),
             has_field_deadlines,
         })
+    }
+
+    /// Stands for the clock of a source that gives only the time left. It is never zero, which means no deadline.
+    fn own_time_ms(&self) -> u64 {
+        1 + self.opened_at.elapsed().as_millis() as u64
     }
 
     pub fn select(&mut self, database: Database) -> Result<&mut Source> {
@@ -191,7 +196,7 @@ impl Source {
         while let Some((_, key, field)) = expiring.pop() {
             let asked = Instant::now();
             if !self.has_absolute_deadlines {
-                return Ok(Some(SourceTime { unix_ms: RELATIVE_ORIGIN_MS as i64, asked }));
+                return Ok(Some(SourceTime { unix_ms: self.own_time_ms() as i64, asked }));
             }
             self.connection.queue(&["MULTI"]);
             for command in ["PEXPIRETIME", "PTTL"] {
@@ -357,17 +362,14 @@ impl Source {
         groups: &[&[Bytes]],
         read: impl Fn(usize) -> Vec<&'a [u8]>,
     ) -> Result<Vec<Option<Reading>>> {
-        let (deadline_command, origin_ms) = match self.has_absolute_deadlines {
-            true => ("PEXPIRETIME", 0),
-            false => ("PTTL", RELATIVE_ORIGIN_MS),
-        };
+        let deadline_command = if self.has_absolute_deadlines { "PEXPIRETIME" } else { "PTTL" };
         for (group, keys) in groups.iter().enumerate() {
             self.connection.queue(&["MULTI"]);
             keys.iter().for_each(|key| self.connection.queue(&[deadline_command.as_bytes(), key]));
             self.connection.queue(&read(group));
             self.connection.queue(&["EXEC"]);
         }
-        let deadline = |reply: &Unparsed<'_>| match reply.integer() {
+        let deadline = |reply: &Unparsed<'_>, origin_ms: u64| match reply.integer() {
             Some(-2) => Ok(None),
             Some(-1) => Ok(Some(0)),
             Some(ms @ 0..) => Ok(Some(origin_ms + ms as u64)),
@@ -377,6 +379,8 @@ impl Source {
         for keys in groups {
             (0..keys.len() + 2).try_for_each(|_| self.receive().map(drop))?;
             let whole = self.connection.receive_unparsed()?;
+            // The time left counts from when it was read, however long the rest of the batch takes.
+            let origin_ms = if self.has_absolute_deadlines { 0 } else { self.own_time_ms() };
             if let Some((Element::Error(text), _)) = Unparsed(&whole).element() {
                 return Err(refusal(text));
             }
@@ -389,8 +393,8 @@ impl Source {
                 .pop()
                 .filter(|_| replies.len() == keys.len())
                 .context("the reply to EXEC is malformed")?;
-            results
-                .push(Some((replies.iter().map(deadline).collect::<Result<_>>()?, whole.slice_ref(reply.0))));
+            let deadlines = replies.iter().map(|reply| deadline(reply, origin_ms)).collect::<Result<_>>()?;
+            results.push(Some((deadlines, whole.slice_ref(reply.0))));
         }
         Ok(results)
     }

@@ -11,6 +11,8 @@ use crate::slot_map::SlotMap;
 
 /// With less, a source would evict keys for the import's first requests, before anything could count them.
 const LEAST_ROOM_BYTES: u64 = 1 << 20;
+/// One that has evicted keys may have done so for this very connection, and then has the room that the last of them took.
+const LEAST_ROOM_AFTER_EVICTIONS: u64 = 32 << 20;
 const RAISE_MAXMEMORY: &str =
     "raise its maxmemory by a tenth, and by 64 MiB or more, until the copy has ended";
 const MIGRATIONS: [&str; 3] =
@@ -125,8 +127,9 @@ fn confirm_room_in(info: &Report, address: &str) -> Result<()> {
         && bytes("maxmemory") > 0
         && info.field("maxmemory_policy") != Some("noeviction");
     let used = bytes("used_memory").saturating_sub(bytes("mem_not_counted_for_evict"));
+    let least_room = if bytes("evicted_keys") == 0 { LEAST_ROOM_BYTES } else { LEAST_ROOM_AFTER_EVICTIONS };
     ensure!(
-        !evicts || used + LEAST_ROOM_BYTES <= bytes("maxmemory"),
+        !evicts || used + least_room <= bytes("maxmemory"),
         "{address} is so full that the copy would make it evict keys; {RAISE_MAXMEMORY}"
     );
     Ok(())

@@ -19,8 +19,11 @@ impl<E: From<Error>> Rebuilder<'_, E> {
         // It may have no entries.
         self.say("XGROUP CREATE", &[b"none", b"0", b"MKSTREAM"])?;
         self.say("XGROUP DESTROY", &[b"none"])?;
-        let (count, deleted) = self.add_entries()?;
-        self.set_history(history)?;
+        let (count, stand_ins, deleted) = self.add_entries()?;
+        // A server refuses a history that its entries contradict.
+        let entries_added = history.entries_added.max(count + stand_ins.len() as u64);
+        let last_id = stand_ins.last().map_or(history.last_id, |&id| id.max(history.last_id));
+        self.set_history(History { entries_added, last_id, ..history })?;
         self.add_groups()?;
         deleted.into_iter().try_for_each(|id| self.say("XDEL", &[&text(id)]))?;
         self.say("XTRIM", &[b"MAXLEN", &text(count)])?;
@@ -28,11 +31,13 @@ impl<E: From<Error>> Rebuilder<'_, E> {
     }
 
     /// Only an entry that exists can be made pending, so each that is pending and gone gets a stand-in. Returns the number
-    /// of real entries, and the stand-ins that trimming to that would leave.
-    fn add_entries(&mut self) -> Result<(u64, Vec<Id>), E> {
+    /// of real entries, the stand-ins, and those of them that trimming to the first would leave.
+    fn add_entries(&mut self) -> Result<(u64, Vec<Id>, Vec<Id>), E> {
         let (mut pending, mut deleted, mut count) = (BTreeSet::new(), Vec::new(), 0);
         self.for_each(PENDING, |_, (key, _)| Ok(Id::ending(key).map(|id| _ = pending.insert(id))?))?;
+        let mut stand_ins = Vec::new();
         let mut stand_in = |rebuilder: &mut Self, id: Id, count| {
+            stand_ins.push(id);
             deleted.extend((count > 0).then_some(id));
             rebuilder.say("XADD", &[&text(id), b"", b""])
         };
@@ -49,7 +54,7 @@ impl<E: From<Error>> Rebuilder<'_, E> {
             rebuilder.say("XADD", &words)
         })?;
         pending.into_iter().try_for_each(|gone| stand_in(self, gone, count))?;
-        Ok((count, deleted))
+        Ok((count, stand_ins, deleted))
     }
 
     fn set_history(&mut self, History { last_id, max_deleted_id, entries_added }: History) -> Result<(), E> {
