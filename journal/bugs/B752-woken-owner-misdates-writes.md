@@ -1,6 +1,6 @@
 # B752: a woken owner dates writes too early, so a rewind keeps them
 
-- **Status.** Fixed by H25, unless the partition changes owner before a reader has those batches. It is as old as the archive.
+- **Status.** Fixed. The fix below left [B926](B926-early-dates-outlive-their-owner.md), whose fix has replaced it. It is as old as the archive.
 - **Found by** looking for other uses of a clock that has stood still, after [B750](B750-woken-front-meets-new-owner.md).
 - **Shows as** a rewind that exits 0, and keeps 32 of 32 writes that were sent 2 s after its time. The only compute node was paused for 5 s with its clocks stopped, and the archiver was paused too.
   It did not show with running clocks, nor in three runs where an archiver's request was waiting at the node.

@@ -248,6 +248,10 @@ impl<O: Operation> Ownership<O> {
         if is_unchanged && tells_time {
             return Ok(self.stage_told_time(queues));
         }
+        if is_unchanged && job.access == Access::Overwrite {
+            // H31: it has seen no value, but may tell a version, which counts the pending writes.
+            return Ok(dependency.max(queues.newest_batch(job)));
+        }
         if is_unchanged {
             return Ok(if hooks::sabotaged("S4.dependent") { Dependency::None } else { dependency });
         }

@@ -3,9 +3,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use tenure_host::{hooks, now};
 use tenure_partition::{Changes, Partition, Reading};
 use tenure_pool::PartitionId;
 
+use crate::clock::Origin;
 use crate::ownership::{Ownership, Queues};
 use crate::{Operation, ScanError, Store};
 
@@ -24,12 +26,14 @@ impl<O: Operation> Ownership<O> {
         }
     }
 
-    /// For the batch that is about to leave. It waits for no clock, and is no put.
+    /// For the batch that is about to leave. It is no put.
     #[inline]
     pub fn stage_stamp(&self, queues: &mut Queues<O>) {
         let Some(partition) = self.fenced() else { return };
-        let unix_second = || {
+        let mut origin = None;
+        let mut unix_second = || {
             let time = Some(self.shared.clock.time()).filter(|time| !time.is_in_doubt())?;
+            origin = Some(Origin { at: now(), unix_ms: time.latest_ms });
             u32::try_from(time.earliest_ms / 1000).ok()
         };
         // C5: no batch leaves a partition that is being given away, but for those that jobs were waiting for.
@@ -40,11 +44,14 @@ impl<O: Operation> Ownership<O> {
         if let Some(stamp) = partition.next_stamp(|hash, key| queues.flying.find(hash, key), unix_second) {
             queues.staged.write(stamp.hash, &stamp.key, stamp.value);
         }
+        // H25: its second, like a deadline, is confirmed before it is sent.
+        queues.staged.origin = queues.staged.origin.or(origin.filter(|_| !hooks::sabotaged("H25")));
     }
 }
 
 impl<O: Operation> Store<O> {
     /// Also returns a Unix time in ms. Once a page is the last, the reader has every write that was answered before then.
+    /// H30: it is 0 while the time is in doubt.
     pub async fn read_changes(
         &self,
         id: PartitionId,
@@ -53,14 +60,11 @@ impl<O: Operation> Store<O> {
         let ownership = self.ownership(id).ok_or(ScanError::NotOwner)?;
         let read = async |partition: &Rc<Partition>| {
             let time = self.clock().confirmed_time(CLOCK_PATIENCE).await?;
-            let mut changes = partition.read_changes(reading).await?;
-            if let Changes::Page(page) = &mut changes {
-                for batch in &mut page.batches {
-                    batch.unix_second.take_if(|second| self.clock().may_have_misread(*second));
-                }
+            let changes = partition.read_changes(reading).await?;
+            if let Changes::Page(_) = changes {
                 ownership.renew_stamp();
             }
-            Ok((changes, time.earliest_ms))
+            Ok((changes, if time.is_in_doubt() { 0 } else { time.earliest_ms }))
         };
         Ok(self.as_owner(id, read).await?)
     }

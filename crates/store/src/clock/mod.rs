@@ -14,7 +14,6 @@ mod vote;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -90,8 +89,6 @@ pub struct Clock {
     confirmation_came: Signal,
     /// This machine's clock has stood still at some time after this.
     stood_still_after: Cell<Option<Instant>>,
-    /// H25: from the first such pause to the last, in Unix seconds.
-    misread_seconds: RefCell<Range<u64>>,
     /// The clocks that have been reported. `None` is this node's.
     far: RefCell<BTreeSet<Option<MemberId>>>,
 }
@@ -112,7 +109,6 @@ impl Clock {
             want_rose: Signal::default(),
             confirmation_came: Signal::default(),
             stood_still_after: Cell::default(),
-            misread_seconds: RefCell::default(),
             far: RefCell::default(),
         });
         spawn(clock.clone().keep_polling());
@@ -242,11 +238,6 @@ impl Clock {
     /// Tells once of a pause that no clock here counted: the last instant that is known to be before it.
     pub fn take_uncounted_pause(&self) -> Option<Instant> {
         self.stood_still_after.take()
-    }
-
-    /// H25: whether this worker may have read that second after it had passed. Ask once the time is confirmed.
-    pub(crate) fn may_have_misread(&self, unix_second: u32) -> bool {
-        self.misread_seconds.borrow().contains(&unix_second.into()) && !hooks::sabotaged("H25")
     }
 
     /// Succeeds if deadlines that were set from `origin` until now are not too early.
@@ -386,19 +377,12 @@ impl Clock {
             reading.span = narrowed.unwrap_or(reading.span);
         }
         self.stood_still_after.update(|known| known.or(paused_after));
-        let last_right_ms =
-            paused_after.map(|at| self.time().earliest_ms.saturating_sub(at.elapsed().as_millis() as u64));
         if is_enough {
             self.verdict.set(Some(verdict_of(&readings)));
             self.recent.set(None);
             self.report_far_clocks(&readings);
         }
         self.readings.replace(readings);
-        if let Some(last_right_ms) = last_right_ms {
-            let (seconds, end) = (&mut *self.misread_seconds.borrow_mut(), self.time().latest_ms / 1000);
-            let start = if seconds.is_empty() { last_right_ms / 1000 } else { seconds.start };
-            *seconds = start.min(last_right_ms / 1000)..end.max(seconds.end);
-        }
     }
 
     fn report_far_clocks(&self, readings: &[Reading]) {

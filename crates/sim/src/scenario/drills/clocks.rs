@@ -122,6 +122,12 @@ pub async fn keep_keys_in_doubt(cluster: &Rc<Cluster>) -> Result<(), String> {
         sleep(LIFETIME / 2).await;
         script.call("SET {a}2 value EX 600").await?;
         script.expect_keys(2, "with a clock missing").await?;
+        // H30
+        let reply = script.call(&changes_after("$")).await?;
+        let told_ms = reply.as_array().and_then(|reply| reply[1].as_integer()).ok_or("no time came")?;
+        if told_ms != 0 && told_ms.abs_diff(cluster.world.wall_ms() as i64) > MARGIN.as_millis() as u64 {
+            return Err(format!("a reader was told the time {told_ms}, which is in doubt"));
+        }
         sleep(LIFETIME).await;
         script.expect_keys(2, "once that clock is back").await?;
     }
@@ -155,16 +161,24 @@ pub async fn set_deadlines_after_a_pause(cluster: &Rc<Cluster>) -> Result<(), St
     date_a_write_after_a_pause(&mut script).await
 }
 
+fn changes_after(cursor: &str) -> String {
+    format!("TENURE.CHANGES {} 1 {cursor} 65536", key_slot(b"key"))
+}
+
 /// H25. A rewind to a second of the pause would keep a write that was dated before it.
 async fn date_a_write_after_a_pause(script: &mut Script) -> Result<(), String> {
     let cluster = script.cluster.clone();
-    let changes_after = |cursor: &str| format!("TENURE.CHANGES {} 1 {cursor} 65536", key_slot(b"key"));
     let first = script.call(&changes_after("$")).await?;
     let cursor = first.as_array().and_then(|reply| reply[0].as_text()).ok_or("no cursor came")?;
     cluster.compute_nodes()[0].process.suspend(&cluster.world, LIFETIME);
     sleep(LIFETIME).await;
     let earliest = (cluster.world.wall_ms() - MARGIN.as_millis() as u64) as i64 / 1000;
     script.call("SET key woken").await?;
+    // Only the log can tell its heir of the pause.
+    if cluster.world.dice.one_in(2) {
+        cluster.compute_nodes()[0].process.kill(&cluster.world, Death::Kill);
+        cluster.start_compute_node(None);
+    }
     let reply = script.call(&changes_after(cursor)).await?;
     let second = || reply.as_array()?[2].as_array()?.last()?.as_array()?[0].as_integer();
     match second() {

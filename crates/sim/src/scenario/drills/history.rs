@@ -63,6 +63,7 @@ impl Sent {
 
 struct Write {
     keys: [[u8; 2]; 2],
+    /// If it is empty, the operation only takes a version, for another session.
     value: Bytes,
     sent: Rc<Sent>,
     world: Rc<World>,
@@ -90,10 +91,14 @@ impl Operation for Write {
     }
 
     fn session(&self) -> u64 {
-        0
+        self.value.is_empty().into()
     }
 
     fn execute(&mut self, keys: &mut Keys<'_>) {
+        if self.value.is_empty() {
+            keys.load_version(0);
+            return;
+        }
         keys.put(0, 0, None, self.value.clone());
         if deletes(number_in(&self.value)) {
             keys.delete(1)
@@ -181,6 +186,29 @@ impl<'a> Script<'a> {
             sleep(POLL).await;
         }
         sent.saved_ms().map(drop).ok_or_else(|| format!("a write ended as {:?}", sent.answer.borrow()))
+    }
+
+    /// H31: a rewind takes a key's version, and then must find in the log every write that this counts.
+    async fn take_a_version_behind_a_write(&self) -> Result<(), String> {
+        let (world, written) = (self.cluster.world.clone(), self.send(SHORT));
+        for node in self.cluster.memory_nodes() {
+            node.drive.stalled_until.set(world.now() + Duration::from_millis(100));
+        }
+        let (pair, sent_ms) = (written.pair, written.sent_ms);
+        let sent = Rc::new(Sent { pair, sent_ms, answer: RefCell::default() });
+        let asking = Write {
+            keys: [[pair as u8, 0], [pair as u8, 1]],
+            value: Bytes::new(),
+            sent: sent.clone(),
+            world,
+        };
+        drop(self.owner().order(async |store| store.submit(0, asking)));
+        while sent.answer.borrow().is_none() {
+            sleep(POLL).await;
+        }
+        self.follow().await?;
+        let is_read = self.replica.borrow().number(pair) == Some(self.writes.borrow().len() - 1);
+        if is_read { Ok(()) } else { Err("a version counted a write that the log lacked".into()) }
     }
 
     /// Asks until the owner of the moment answers.
@@ -424,6 +452,8 @@ pub async fn follow_through_faults(cluster: &Rc<Cluster>) -> Result<(), String> 
     if !is_whole || script.heard.borrow()[before..].iter().any(|(_, second)| second.is_none()) {
         return Err("a batch lost its time in two moves".into());
     }
+
+    script.take_a_version_behind_a_write().await?;
 
     for _ in 0..ROUNDS {
         let is_reading = Cell::new(!dice.one_in(3));
