@@ -1,10 +1,12 @@
 //! Whole seconds, as people name them.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::DateTime;
 use jiff::fmt::rfc2822;
+use jiff::fmt::temporal::Pieces;
 use jiff::tz::TimeZone;
 use jiff::{Span, SpanRelativeTo, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -13,6 +15,7 @@ const FORMS: &str = "write a date, a time and a zone, as in 2027-01-10T18:02:00Z
                      \"2027-01-10 18:02 Europe/Berlin\"; or else \"10m ago\", or Unix seconds";
 /// Fewer digits are more likely a date or a time of day.
 const UNIX_DIGITS: usize = 10;
+const OFFSET_HOURS: RangeInclusive<i32> = -12..=14;
 
 /// In Unix time. As a point in a history, it is that second's start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,26 +65,33 @@ fn unix_seconds(words: &[&str], now: Second) -> Result<i64> {
     }
     let is_utc = ["UTC", "GMT", "Z"].iter().any(|name| last.eq_ignore_ascii_case(name));
     let is_offset = last.starts_with(['+', '-']);
-    let exact = (text.parse().ok())
+    let before_name = rest.replace(" +", "+").replace(" -", "-");
+    if let Some(instant) = with_offset(&before_name).filter(|_| last.starts_with(char::is_alphabetic)) {
+        let offset = Pieces::parse(&before_name)?.to_numeric_offset();
+        let zone = if is_utc { TimeZone::UTC } else { place(last)? };
+        // `Z` says what the time is in UTC, and not what the place's clocks showed.
+        let agrees = offset == Some(zone.to_offset(instant)) || rest.ends_with(['Z', 'z']);
+        ensure!(agrees, "it is ambiguous, since the offset of {last} was {} then", zone.to_offset(instant));
+        return Ok(instant.as_second());
+    }
+    let exact = with_offset(&text)
         .or_else(|| {
-            format!("{rest}{}", if is_utc { "Z" } else { last }).parse().ok().filter(|_| is_utc || is_offset)
+            with_offset(&format!("{rest}{}", if is_utc { "Z" } else { last })).filter(|_| is_utc || is_offset)
         })
-        // An offset settles it, whatever name follows.
-        .or_else(|| rest.parse().ok().filter(|_| last.starts_with(char::is_alphabetic) && !is_utc))
         .or_else(|| Some(rfc2822::parse(&text).ok().filter(|_| is_utc || is_offset)?.timestamp()))
         .or_else(|| TimeZone::UTC.to_timestamp(DateTime::strptime("%a %b %d %T UTC %Y", &text).ok()?).ok());
     if let Some::<Timestamp>(exact) = exact {
         return Ok(exact.as_second());
     }
-    let Some(civil) = rest.parse::<DateTime>().ok().filter(|_| rest.contains(':')) else {
+    let has_offset = Pieces::parse(&rest).is_ok_and(|pieces| pieces.offset().is_some());
+    let Some(civil) = rest.parse::<DateTime>().ok().filter(|_| rest.contains(':') && !has_offset) else {
         ensure!(
-            !text.contains(':') || text.parse::<DateTime>().is_err(),
+            !text.contains(':') || !Pieces::parse(&text).is_ok_and(|pieces| pieces.offset().is_none()),
             "it is ambiguous, since it has no zone; {FORMS}"
         );
         bail!("it is ambiguous or malformed; {FORMS}");
     };
-    ensure!(last.contains('/'), "the zone {last:?} is ambiguous; {FORMS}");
-    let local = TimeZone::get(last)?.to_ambiguous_zoned(civil);
+    let local = place(last)?.to_ambiguous_zoned(civil);
     let (earlier, later) = (local.clone().earlier()?, local.later()?);
     ensure!(
         earlier == later,
@@ -90,6 +100,19 @@ fn unix_seconds(words: &[&str], now: Second) -> Result<i64> {
         later.strftime("%FT%T%:z")
     );
     Ok(earlier.timestamp().as_second())
+}
+
+/// A date, a time of day with its minutes, and an offset that some place has. A dash in a time, or a range, has not.
+fn with_offset(text: &str) -> Option<Timestamp> {
+    let time_of_day = text.split_once(['T', 't', ' '])?.1.split(['+', '-', 'Z', 'z']).next()?;
+    let minutes = Pieces::parse(text).ok()?.to_numeric_offset()?.seconds() / 60;
+    let is_real = OFFSET_HOURS.contains(&(minutes / 60)) && minutes % 15 == 0;
+    text.parse().ok().filter(|_| time_of_day.trim().len() > 2 && is_real)
+}
+
+fn place(name: &str) -> Result<TimeZone> {
+    ensure!(name.contains('/'), "the zone {name:?} is ambiguous; {FORMS}");
+    Ok(TimeZone::get(name)?)
 }
 
 impl fmt::Display for Second {
@@ -122,6 +145,8 @@ mod tests {
             "2027-01-10 12:02 -05:00",
             "2027-01-10 18:02 Europe/Berlin",
             "2027-01-10T18:02:00+01:00[Europe/Berlin]",
+            "2027-01-10T17:02Z[Europe/Berlin]",
+            "2027-01-10 17:02:00+00:00 UTC",
             "Sun, 10 Jan 2027 18:02:00 +0100",
             "Sun, 10 Jan 2027 17:02:00 GMT",
             "Sun Jan 10 17:02:00 UTC 2027",
@@ -142,6 +167,14 @@ mod tests {
             ("2027-01-10T18:02:00", "has no zone"),
             ("2027-01-10 18:02 CST", "the zone \"CST\" is ambiguous"),
             ("2027-01-10 06:02 PM", "ambiguous"),
+            ("2026-07-10T18:02+01:00[Europe/Berlin]", "the offset of Europe/Berlin was +02"),
+            ("2027-01-10 18:02+01:00 UTC", "the offset of UTC was +00"),
+            ("2027-01-10 18:02+01:00 CST", "the zone \"CST\" is ambiguous"),
+            ("2026-07-10 06:02+02:00 PM", "ambiguous"),
+            ("2026-07-10 18-02", "ambiguous"),
+            ("2026-07-10 18 -02", "ambiguous"),
+            ("2026-07-10 18:00-18:05", "ambiguous"),
+            ("2026-07-10 09:00-09:05", "ambiguous"),
             ("2027-01-10 18:02 UTC+1", "ambiguous"),
             ("Sun, 10 Jan 2027 18:02:00 IST", "ambiguous"),
             ("2026-10-25 02:30 Europe/Berlin", "2026-10-25T02:30:00+02:00 or 2026-10-25T02:30:00+01:00"),
