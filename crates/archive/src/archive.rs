@@ -11,7 +11,7 @@
 use std::ops::Range;
 use std::{fmt, thread};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use tenure_host::hooks;
 
@@ -90,6 +90,11 @@ impl Archive {
         &self.identity.pool
     }
 
+    /// S83: the pool's, when it was begun.
+    pub fn generation(&self) -> u64 {
+        self.identity.generation
+    }
+
     pub fn partitions(&self) -> u16 {
         self.identity.partitions
     }
@@ -133,7 +138,7 @@ impl Archive {
     pub fn find_commit(&self, number: u64) -> Result<Option<Commit>> {
         let name = name_of(COMMITS, number);
         let check = |bytes: Bytes| {
-            let commit: Commit = decode(&bytes)?;
+            let commit = Commit::decode(&bytes)?;
             ensure!((commit.archive, commit.number) == (self.identity.id, number), "it belongs elsewhere");
             Ok(commit)
         };
@@ -144,6 +149,16 @@ impl Archive {
         self.find_commit(number)?
             .context("it is missing")
             .with_context(|| self.unusable(&name_of(COMMITS, number)))
+    }
+
+    /// H32. `previous` is the checksum that commit `number` names, and `found` that of the one before it.
+    pub(crate) fn check_link(&self, number: u64, previous: Option<u64>, found: u64) -> Result<()> {
+        ensure!(
+            previous.is_none_or(|previous| previous == found) || hooks::sabotaged("H32.read"),
+            "{}: it does not follow the commit before it",
+            self.unusable(&name_of(COMMITS, number))
+        );
+        Ok(())
     }
 
     fn unusable(&self, name: &str) -> String {
@@ -211,9 +226,13 @@ impl Archive {
         Ok(start)
     }
 
-    /// H4: false if another archiver has made a commit of that number. After an error it can be called again.
-    pub fn append(&self, sealed: &Sealed) -> Result<bool> {
+    /// Stores it behind `last`. H4: `None` if another archiver has gone on instead. After an error it can be called again.
+    pub fn append(&self, last: Option<&Commit>, sealed: &Sealed) -> Result<Option<Commit>> {
         let mut commit = Commit { archive: self.identity.id, ..sealed.commit.clone() };
+        commit.sequel.previous = last.map(|last| last.checksum);
+        if !self.holds(last)? {
+            return Ok(None);
+        }
         let store = |draft: &Draft| {
             let (mut bytes, index) = draft.encode();
             let places = (draft.id == sealed.drafts[0].id).then(|| {
@@ -227,16 +246,34 @@ impl Archive {
         let stored = side_by_side(&sealed.drafts, store)?;
         commit.places = stored.first().and_then(|(_, places)| *places);
         commit.packs = stored.into_iter().map(|(pack, _)| pack).collect();
+        let (name, bytes) = (name_of(COMMITS, commit.number), commit.encode());
         if hooks::sabotaged("H4") {
-            return self.bucket.write(&name_of(COMMITS, commit.number), encode(&commit)).map(|()| true);
-        } else if self.bucket.create(&name_of(COMMITS, commit.number), encode(&commit))? {
-            return Ok(true);
+            self.bucket.write(&name, bytes.clone())?;
+        } else {
+            self.bucket.create(&name, bytes.clone())?;
         }
-        // It may be our own, from a try whose answer was lost.
-        let Some(found) = self.find_commit(commit.number)? else {
-            bail!("another write of the commit is under way")
-        };
-        Ok(found == commit || hooks::sabotaged("H4.loser"))
+        // H32: only what is found again beside its predecessor is stored. A volume may have been away meanwhile.
+        if !self.holds(last)? {
+            return Ok(None);
+        }
+        let found = self.find_commit(commit.number)?.context("the commit is not stored yet")?;
+        if found != Commit::decode(&bytes)? && !hooks::sabotaged("H4.loser") {
+            return Ok(None);
+        }
+        ensure!(self.has_packs_of(&found)?, "{self} has not kept a pack");
+        Ok(Some(found))
+    }
+
+    /// H32: whether that very commit is stored. It is an error if the whole archive is away.
+    fn holds(&self, commit: Option<&Commit>) -> Result<bool> {
+        let found = commit.map(|commit| self.find_commit(commit.number)).transpose()?.flatten();
+        ensure!(found.is_some() || self.is_still_there()?, "the archive {self} is not there");
+        Ok(found.as_ref() == commit || hooks::sabotaged("H32"))
+    }
+
+    fn has_packs_of(&self, commit: &Commit) -> Result<bool> {
+        let find = |pack: &Pack| self.bucket.read(&name_of_pack(commit.number, pack.id), Some(0..1));
+        Ok(side_by_side(&commit.packs, find)?.iter().all(Option::is_some))
     }
 
     /// H9: `stored` must be a commit that is in the archive. It also deletes the packs that no commit named.

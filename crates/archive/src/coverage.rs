@@ -9,7 +9,7 @@ use crate::Second;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Coverage {
-    /// H8: what is said of the seconds up to this one is final, except that the oldest are given up.
+    /// H8: what is said of the seconds up to this one is final, but for H9 and H33.
     pub until: Second,
     /// The first and last second of each, in order, with covered seconds between them. The first begins at zero.
     holes: Vec<(Second, Second)>,
@@ -33,6 +33,16 @@ impl Coverage {
         let ends = self.holes.iter().skip(1).map(|hole| hole.0.previous()).chain([self.until]);
         let spans = self.holes.iter().zip(ends).map(|(hole, end)| hole.1.next()..=end.min(self.until));
         spans.filter(|span| !span.is_empty()).collect()
+    }
+
+    /// The last second that is covered.
+    pub fn last(&self) -> Option<Second> {
+        self.spans().pop().map(|span| *span.end())
+    }
+
+    /// The first covered second from this one on.
+    pub fn first_from(&self, second: Second) -> Option<Second> {
+        self.spans().into_iter().find(|span| *span.end() >= second).map(|span| second.max(*span.start()))
     }
 
     /// An error names the nearest seconds that are covered.

@@ -71,6 +71,7 @@ pub struct Follower<'a> {
     /// Of the last commit that was read, and the first that its state needs.
     number: u64,
     replay_from: u64,
+    checksum: u64,
     read: VecDeque<Step>,
     /// The newest commit, as of the last listing.
     listed: u64,
@@ -126,8 +127,7 @@ impl Commit {
         if hooks::sabotaged("H19") {
             return Some(earliest);
         }
-        let span = newest.coverage.spans().into_iter().find(|span| *span.end() >= earliest)?;
-        Some(earliest.max(*span.start()))
+        newest.coverage.first_from(earliest)
     }
 
     /// Whether every partition has been copied once.
@@ -147,6 +147,7 @@ impl<'a> Follower<'a> {
             stretches: stretches.collect(),
             number: last.number,
             replay_from: last.replay_from,
+            checksum: last.checksum,
             read: VecDeque::new(),
             listed: last.number,
             listed_at: Instant::now(),
@@ -186,7 +187,10 @@ impl<'a> Follower<'a> {
         if !is_idle && archive.newest()?.is_some_and(|newest| newest.first > self.replay_from) {
             return Ok(false);
         }
-        read?.into_iter().for_each(|(commit, batches)| self.take(commit, batches));
+        for (commit, batches) in read? {
+            archive.check_link(commit.number, commit.sequel.previous, self.checksum)?;
+            self.take(commit, batches);
+        }
         Ok(true)
     }
 
@@ -225,7 +229,7 @@ impl<'a> Follower<'a> {
             }
         }
         whole_again.sort_unstable();
-        (self.number, self.replay_from) = (commit.number, commit.replay_from);
+        (self.number, self.replay_from, self.checksum) = (commit.number, commit.replay_from, commit.checksum);
         self.read.push_back(Step { gaps: commit.gaps.clone(), commit, batches, whole_again });
     }
 }

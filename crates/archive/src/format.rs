@@ -12,6 +12,7 @@ use crate::{Coverage, Second};
 
 const MAGIC: &[u8; 8] = b"TENUREAR";
 const VERSION: u32 = 1;
+const DAMAGED: &str = "it is damaged";
 
 /// Written once.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,6 +47,53 @@ pub struct Commit {
     pub(crate) bases: Vec<(u16, Base)>,
     /// Each partition whose stretch has ended, and the last second that the stretch covers.
     pub(crate) gaps: Vec<(u16, Second)>,
+    #[serde(skip)]
+    pub(crate) sequel: Sequel,
+    /// Of the stored object.
+    #[serde(skip)]
+    pub(crate) checksum: u64,
+}
+
+/// It follows a commit's other fields. 0.5.0 writes none, and reads past it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Sequel {
+    /// H32: the checksum of the commit before.
+    pub previous: Option<u64>,
+    /// H33: the last few times that the cluster's time leapt ahead, or may have.
+    pub leaps: Vec<Leap>,
+    /// H37: the first and last number of each run of commits that is given up, since one of its objects is lost.
+    pub void: Vec<(u64, u64)>,
+    pub sweeps: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Leap {
+    pub from: Second,
+    pub to: Second,
+    /// One archiver was told both times. Otherwise the seconds between may only have gone unheard.
+    pub is_sure: bool,
+}
+
+impl Commit {
+    /// It rises once every log has been read to its end, by questions that were asked since the commit in which it last
+    /// rose was sealed. An archiver of 0.5.0 sets it back to 0.
+    pub fn sweeps(&self) -> u64 {
+        self.sequel.sweeps
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        encode(&(self, &self.sequel))
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Commit> {
+        let (commit, rest) = postcard::take_from_bytes(fields_of(bytes)?).context(DAMAGED)?;
+        let sequel = if rest.is_empty() { Ok(Sequel::default()) } else { postcard::from_bytes(rest) };
+        Ok(Commit {
+            sequel: sequel.context(DAMAGED)?,
+            checksum: checksum(&bytes[..bytes.len() - 8]),
+            ..commit
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -111,10 +159,14 @@ pub(crate) fn encode(fields: &impl Serialize) -> Bytes {
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(fields_of(bytes)?).context(DAMAGED)
+}
+
+fn fields_of(bytes: &[u8]) -> Result<&[u8]> {
     let whole = bytes.split_last_chunk().filter(|(rest, sum)| checksum(rest) == u64::from_le_bytes(**sum));
     let parts = whole.and_then(|(rest, _)| rest.strip_prefix(MAGIC)?.split_first_chunk());
-    let (version, fields) = parts.context("it is damaged")?;
+    let (version, fields) = parts.context(DAMAGED)?;
     let version = u32::from_le_bytes(*version);
     ensure!(version == VERSION, "it has format {version}, and this release reads format {VERSION}");
-    postcard::from_bytes(fields).context("it is damaged")
+    Ok(fields)
 }

@@ -3,12 +3,14 @@
 //! Answers may come from several threads, late or twice. Each counts only if its question is still the one to ask.
 
 use std::mem;
+use std::time::Duration;
 
 use tenure_host::hooks;
 
-use crate::format::Base;
+use crate::dating::{Dating, Hearing, Latest};
+use crate::format::{Base, Sequel};
 use crate::pack::{Draft, Origin};
-use crate::{Change, Commit, Place, Second};
+use crate::{Change, Commit, Coverage, Place, Second};
 
 /// An archiver reads at most so many commits to find every place.
 const WHOLE_EVERY: u64 = 64;
@@ -28,6 +30,9 @@ pub struct Question {
     stretch: u32,
     /// Of the base whose instant has passed.
     pinned: Option<u64>,
+    /// When it was asked: the partition's floor, and the archiver's uptime.
+    asked: (Second, Duration),
+    sweeps: u64,
 }
 
 /// Names one attempt at a base.
@@ -51,6 +56,9 @@ struct Partition {
     has_changed: bool,
     kept: Vec<u8>,
     attempt: Option<Attempt>,
+    dating: Dating,
+    /// For the next of the commits' [sweeps](Commit::sweeps).
+    is_swept: bool,
 }
 
 /// A commit, until it is stored.
@@ -62,7 +70,12 @@ pub struct Sealed {
 
 pub struct Ledger {
     partitions: Vec<Partition>,
+    /// Its coverage still has the seconds that are being repeated.
     next: Commit,
+    /// As it was last sealed.
+    said: Coverage,
+    latest: Latest,
+    uptime: Duration,
     /// Something other than a place has changed.
     has_news: bool,
     batches: Vec<Draft>,
@@ -75,10 +88,30 @@ impl Ledger {
         let next = last.as_ref().map(successor).unwrap_or_default();
         let resume = |mut place: Place| {
             place.floor = place.floor.max(next.coverage.until);
-            Partition { kept: place.cursor.clone(), place, has_changed: false, attempt: None }
+            Partition {
+                kept: place.cursor.clone(),
+                place,
+                has_changed: false,
+                attempt: None,
+                dating: Dating::default(),
+                is_swept: false,
+            }
         };
-        let partitions = places.into_iter().map(resume).collect();
-        Ledger { partitions, next, has_news: false, batches: Vec::new(), portions: Vec::new() }
+        let partitions = Vec::from_iter(places.into_iter().map(resume));
+        let second = partitions.iter().map(|it| it.place.floor).max().unwrap_or_default();
+        let latest = Latest { second, asked_at: None };
+        let (uptime, has_news, batches, portions) = Default::default();
+        Ledger { partitions, said: next.coverage.clone(), next, latest, uptime, has_news, batches, portions }
+    }
+
+    /// To be told before each question and answer. H33: it shows that the cluster's time has leapt.
+    pub fn set_uptime(&mut self, uptime: Duration) {
+        self.uptime = uptime.max(self.uptime);
+    }
+
+    /// H33: the cluster's time has gone back, and no second is covered until it has passed this one again.
+    pub fn awaited_second(&self) -> Option<Second> {
+        self.partitions.iter().filter_map(|it| Some(it.dating.repeating(&it.place)?.1)).max()
     }
 
     /// Of the next commit.
@@ -95,6 +128,8 @@ impl Ledger {
             kept: kept.clone(),
             stretch: place.stretch,
             pinned,
+            asked: (place.floor, self.uptime),
+            sweeps: self.next.sweeps(),
         }
     }
 
@@ -103,7 +138,7 @@ impl Ledger {
         (place.stretch, &place.cursor) == (question.stretch, &question.cursor)
     }
 
-    /// `told` is the owner's time, if the answer reaches the log's end.
+    /// `told` is the owner's time, if the answer reaches the log's end and that is known.
     pub fn take_answer(
         &mut self,
         question: &Question,
@@ -114,27 +149,21 @@ impl Ledger {
         if !self.is_open(question) {
             return;
         }
-        let Partition { place, has_changed, attempt, .. } =
+        let Partition { place, has_changed, attempt, dating, is_swept, .. } =
             &mut self.partitions[usize::from(question.partition)];
-        let (was_untimed, coverage) = (place.is_untimed, &mut self.next.coverage);
-        let mut reach = |place: &mut Place, second: Second| {
-            if mem::take(&mut place.is_untimed) && !hooks::sabotaged("H6") {
-                coverage.add_hole(place.floor.next(), second);
-            }
-            place.floor = place.floor.max(second);
-        };
+        *is_swept |= told.is_some() && question.sweeps == self.next.sweeps();
+        let (was_untimed, (floor, asked_at)) = (place.is_untimed, question.asked);
+        let mut hearing =
+            Hearing { dating, place, commit: &mut self.next, latest: &mut self.latest, uptime: self.uptime };
         for Batch { second, changes } in batches {
-            match *second {
-                Some(second) => reach(place, second),
-                None => place.is_untimed = true,
-            }
-            let origin =
-                Origin::Batch { stretch: place.stretch, second: place.floor, is_timed: second.is_some() };
+            hearing.batch(*second);
+            let Place { stretch, floor, is_untimed, .. } = *hearing.place;
+            let origin = Origin::Batch { stretch, second: floor, is_timed: !is_untimed };
             open_draft(&mut self.batches).add(question.partition, origin, changes);
         }
         // The owner read its clock before its log, so that time bounds no batch of the same answer.
-        if let Some(told) = told.filter(|_| batches.is_empty() || !place.is_untimed) {
-            reach(place, told);
+        if let Some(told) = told.filter(|_| batches.is_empty() || !hearing.place.is_untimed) {
+            hearing.told(told, floor, asked_at);
             if let Some(attempt) = attempt.as_mut().filter(|attempt| Some(attempt.id) == question.pinned) {
                 attempt.from.get_or_insert(if hooks::sabotaged("H7") {
                     place.floor
@@ -158,7 +187,9 @@ impl Ledger {
         let covered = lost_after.unwrap_or(floor);
         let place =
             Place { stretch: stretch + 1, floor, lost_after: Some(covered), base, ..Place::default() };
-        *partition = Partition { place, has_changed: true, kept: Vec::new(), attempt: None };
+        (partition.place, partition.has_changed, partition.kept, partition.attempt) =
+            (place, true, Vec::new(), None);
+        partition.is_swept = false;
         self.next.gaps.push((question.partition, covered));
         self.next.all_gaps += 1;
         true
@@ -237,15 +268,25 @@ impl Ledger {
 
     /// `None` if there is nothing to say. So an archiver that cannot reach its cluster falls silent, and another takes over.
     pub fn seal(&mut self) -> Option<Sealed> {
+        if self.partitions.iter().all(|it| it.is_swept && it.place.lost_after.is_none()) {
+            self.partitions.iter_mut().for_each(|partition| partition.is_swept = false);
+            (self.next.sequel.sweeps, self.has_news) = (self.next.sweeps() + 1, true);
+        }
         let places = || self.partitions.iter().map(|partition| &partition.place);
         let until = places().map(|place| place.lost_after.unwrap_or(place.floor)).min()?;
         assert!(until >= self.next.coverage.until, "H8: the coverage never goes back");
         self.next.replay_from = places().map(|place| place.base.map_or(0, |base| base.begun)).min()?;
         let has_changes = self.partitions.iter().any(|partition| partition.has_changed) || self.bytes() > 0;
-        if !(mem::take(&mut self.has_news) || has_changes || until > self.next.coverage.until) {
+        self.next.coverage.until = until;
+        let mut coverage = self.next.coverage.clone();
+        for (first, last) in self.partitions.iter().filter_map(|it| it.dating.repeating(&it.place)) {
+            coverage.add_hole(first, last);
+        }
+        let has_other_seconds = until > self.said.until || coverage.last() != self.said.last();
+        if !(mem::take(&mut self.has_news) || has_changes || has_other_seconds) {
             return None;
         }
-        self.next.coverage.until = until;
+        self.said = coverage.clone();
         let is_whole = self.next.number.is_multiple_of(WHOLE_EVERY) || self.next.whole_at < self.next.first;
         if is_whole {
             self.next.whole_at = self.next.number;
@@ -262,7 +303,7 @@ impl Ledger {
             drafts.push(Draft::new());
         }
         let next = successor(&self.next);
-        Some(Sealed { commit: mem::replace(&mut self.next, next), drafts, places })
+        Some(Sealed { commit: Commit { coverage, ..mem::replace(&mut self.next, next) }, drafts, places })
     }
 
     /// Lets the owners free what it holds.
@@ -291,6 +332,7 @@ fn successor(commit: &Commit) -> Commit {
         places,
         bases,
         gaps,
+        sequel: Sequel { previous: None, ..commit.sequel.clone() },
         ..*commit
     }
 }

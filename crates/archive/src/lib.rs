@@ -8,13 +8,17 @@
 //! | `format`, `pack` | What those hold |
 //! | `archive` | Finding, reading, appending and deleting commits |
 //! | `ledger` | What the archiver has been told, as the next commit |
+//! | `dating` | The seconds under which it files that |
 //! | `coverage`, `summary`, `time` | The seconds that can be had back, and how people name one |
 //! | `search`, `sorter` | The state at such a second of the keys that have changed since, or of all keys at a commit's end |
+//! | `fate` | Which of those keys may be written after an accepted loss |
 //! | `follower` | The batches, gaps and bases of each commit in turn |
 
 mod archive;
 mod bucket;
 mod coverage;
+mod dating;
+mod fate;
 mod follower;
 mod format;
 mod ledger;
@@ -30,6 +34,7 @@ mod workers;
 pub use archive::{Archive, Source};
 pub use bucket::StoreFailure;
 pub use coverage::Coverage;
+pub use fate::Fate;
 pub use follower::{Follower, Next, Saved, Step, Stored};
 pub use format::{Commit, Place};
 pub use ledger::{Batch, Ledger, Pin, Question, Sealed};

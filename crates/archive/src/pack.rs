@@ -45,6 +45,14 @@ pub struct Value<'a> {
     pub bytes: &'a [u8],
 }
 
+impl Value<'_> {
+    pub(crate) fn digest(&self) -> u64 {
+        checksum(
+            &[u64::from(self.kind), self.deadline_ms, checksum(self.bytes)].map(u64::to_le_bytes).concat(),
+        )
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Origin {
     /// One whole batch of the log. Without a time of its own, it has the least that is possible.

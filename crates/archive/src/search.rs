@@ -20,10 +20,11 @@ use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 use tenure_host::hooks;
 
+use crate::fate::Evidence;
 use crate::format::{Base, Pack, append};
 use crate::pack::{Group, Origin, Spot, walk};
 use crate::sorter::{Sorted, Sorter};
-use crate::{Archive, Change, Commit, Place, Second, Subject, Value, run_jobs};
+use crate::{Archive, Change, Commit, Coverage, Fate, Place, Second, Subject, Value, run_jobs};
 
 /// Of the filter of suspects. When it is full, step 3 only notes more than it needs.
 const FILTER_WORDS: usize = if cfg!(test) { 2 } else { 2 << 20 };
@@ -39,6 +40,21 @@ pub struct Found<'a> {
     pub change: Change<'a>,
     /// The key is known to be absent now.
     pub is_absent: bool,
+    /// A second before which all its changes were made, if one is known.
+    pub changed_before: Option<Second>,
+    pub fate: Fate,
+}
+
+/// What goes with a value through the last sort.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Role {
+    /// H36: the archive's last state of the key that comes next.
+    Last,
+    Then {
+        is_absent: bool,
+        changed_before: Option<Second>,
+        evidence: Option<Evidence>,
+    },
 }
 
 /// A subject's notes sort in this order, and then by their place in the archive.
@@ -46,7 +62,15 @@ pub struct Found<'a> {
 enum Note {
     InBase(Located),
     Before(Option<Located>),
-    Since { is_absent: bool },
+    /// `state` is kept only after a loss.
+    Since {
+        is_absent: bool,
+        before: Option<Second>,
+        state: Option<Located>,
+    },
+    Now {
+        digest: u64,
+    },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -78,6 +102,8 @@ pub struct Search<'a> {
     /// `None` for a partition that is not wanted.
     bases: Vec<Option<Base>>,
     suspects_heads: bool,
+    coverage: Coverage,
+    is_after_loss: bool,
     /// By partition: changes since the second may be missing.
     has_gap: Vec<bool>,
     notes: Mutex<Sorter>,
@@ -96,7 +122,8 @@ impl<'a> Search<'a> {
         progress: Progress<'a>,
     ) -> Result<Search<'a>> {
         newest.coverage.check(second)?;
-        Ok(Search::with(archive, newest.first..=newest.number, second, matches, jobs, progress))
+        let search = Search::with(archive, newest.first..=newest.number, second, matches, jobs, progress);
+        Ok(Search { coverage: newest.coverage.clone(), ..search })
     }
 
     /// `commit` is [kept](Archive::kept_commit). Only [`Self::finish`] is left to do.
@@ -143,6 +170,8 @@ impl<'a> Search<'a> {
             commits,
             bases: Vec::new(),
             suspects_heads: false,
+            coverage: Coverage::default(),
+            is_after_loss: false,
             has_gap: vec![false; archive.partitions().into()],
             notes: Mutex::default(),
             suspects: Filter::new(),
@@ -193,18 +222,37 @@ impl<'a> Search<'a> {
     }
 
     /// Tells of a change that is later than the archive's, and than those told before.
-    pub fn note_change(&self, partition: u16, key: &[u8], is_absent: bool) -> Result<()> {
-        let number = self.later_notes.fetch_add(1, Relaxed);
-        let position = (u64::MAX, (number >> 32) as u32, number as u32);
-        self.note_since(partition, key, is_absent, position)
+    pub fn note_change(
+        &self,
+        partition: u16,
+        key: &[u8],
+        is_absent: bool,
+        second: Option<Second>,
+    ) -> Result<()> {
+        let note = Note::Since { is_absent, before: second.map(Second::next), state: None };
+        self.note_since(partition, key, note, self.next_position())
     }
 
-    fn note_since(&self, partition: u16, key: &[u8], is_absent: bool, position: Position) -> Result<()> {
+    /// H36: no changes can be told, so the caller must show every key that is [present](Self::note_present).
+    pub fn follow_loss(&mut self) {
+        self.is_after_loss = true;
+    }
+
+    pub fn note_present(&self, partition: u16, key: &[u8], value: Value<'_>) -> Result<()> {
+        self.note_since(partition, key, Note::Now { digest: value.digest() }, self.next_position())
+    }
+
+    fn next_position(&self) -> Position {
+        let number = self.later_notes.fetch_add(1, Relaxed);
+        (u64::MAX, (number >> 32) as u32, number as u32)
+    }
+
+    fn note_since(&self, partition: u16, key: &[u8], note: Note, position: Position) -> Result<()> {
         if !(self.matches)(key) {
             return Ok(());
         }
         self.suspects.insert(key);
-        self.note(partition, Subject::Key(key), position, Note::Since { is_absent })
+        self.note(partition, Subject::Key(key), position, note)
     }
 
     fn note(&self, partition: u16, subject: Subject<'_>, position: Position, note: Note) -> Result<()> {
@@ -215,6 +263,7 @@ impl<'a> Search<'a> {
             Note::InBase(_) => 0,
             Note::Before(_) => 1,
             Note::Since { .. } => 2,
+            Note::Now { .. } => 3,
         });
         record.put_u64(position.0);
         record.put_u32(position.1);
@@ -225,11 +274,18 @@ impl<'a> Search<'a> {
 
     fn each_commit(&self, step: &'static str, visit: impl Fn(Commit) -> Result<()> + Sync) -> Result<()> {
         let (done, all) = (AtomicU64::new(0), self.commits.end() + 1 - self.commits.start());
+        let links = Mutex::new(vec![(None, 0); all as usize]);
         run_jobs(self.jobs, &(), self.commits.clone().map(Ok), |(), number| {
-            visit(self.archive.commit(number)?)?;
+            let commit = self.archive.commit(number)?;
+            links.lock().expect("no worker panics")[(number - self.commits.start()) as usize] =
+                (commit.sequel.previous, commit.checksum);
+            visit(commit)?;
             (self.progress)(step, done.fetch_add(1, Relaxed) + 1, all);
             Ok(())
-        })
+        })?;
+        let links = links.into_inner().expect("no worker panics");
+        let mut pairs = self.commits.clone().skip(1).zip(links.windows(2));
+        pairs.try_for_each(|(number, pair)| self.archive.check_link(number, pair[1].0, pair[0].1))
     }
 
     fn each_entry(
@@ -268,14 +324,24 @@ impl<'a> Search<'a> {
             "what was being read has become older than the archive keeps; raise the archiver's --keep"
         );
         let mut values = sorted(values)?;
+        let mut last = None;
         while let Some(record) = values.next_with(&[])? {
             let mut rest = &record[..];
             let (partition, _collection) = (rest.get_u16(), rest.get_u64());
             let subject = take_subject(&mut rest);
-            let is_absent = rest.get_u8() == 1;
+            let role;
+            (role, rest) = postcard::take_from_bytes(rest)?;
             let value =
                 rest.try_get_u8().ok().map(|kind| Value { kind, deadline_ms: rest.get_u64(), bytes: rest });
-            visit(Found { partition, change: Change { subject, value }, is_absent })?;
+            let Role::Then { is_absent, changed_before, evidence } = role else {
+                last = value.map(|value| value.digest());
+                continue;
+            };
+            let fate = evidence.map_or(Fate::Rewound, |evidence| {
+                let then = value.map(|value| value.digest());
+                evidence.fate(then, if evidence.has_changed() { last.take() } else { then })
+            });
+            visit(Found { partition, change: Change { subject, value }, is_absent, changed_before, fate })?;
         }
         Ok(())
     }
@@ -286,8 +352,17 @@ impl<'a> Search<'a> {
         };
         self.each_entry("Finding the changed keys", reaches, |group, subject, located, position| {
             match (group.origin, subject) {
-                (Origin::Batch { second, .. }, Subject::Key(key)) if second >= self.second => {
-                    self.note_since(group.partition, key, located.is_none(), position)
+                (Origin::Batch { second, is_timed, .. }, Subject::Key(key)) if second >= self.second => {
+                    // H6: one with no time may belong to any second of the hole that follows it.
+                    let before =
+                        if is_timed { Some(second.next()) } else { self.coverage.first_from(second.next()) };
+                    let state = located.filter(|_| self.is_after_loss);
+                    self.note_since(
+                        group.partition,
+                        key,
+                        Note::Since { is_absent: located.is_none(), before, state },
+                        position,
+                    )
                 }
                 (_, Subject::Key(key))
                     if self.suspects_heads && located.is_some_and(|it| it.spot.held.collection.is_some()) =>
@@ -311,7 +386,8 @@ impl<'a> Search<'a> {
                 _ => return Ok(()),
             };
             if let Subject::Key(key) = subject
-                && !((self.has_gap(group.partition) || self.suspects.may_have(key)) && (self.matches)(key))
+                && !((self.is_after_loss || self.has_gap(group.partition) || self.suspects.may_have(key))
+                    && (self.matches)(key))
             {
                 return Ok(());
             }
@@ -328,25 +404,34 @@ impl<'a> Search<'a> {
             let (partition, subject) = (rest.get_u16(), take_subject(&mut rest));
             let prefix = &first[..first.len() - rest.len()];
             let (mut then, mut is_absent, mut next) = (None, None, Some(first.clone()));
+            let has_gap = self.has_gap(partition);
+            let (mut changed_before, mut last, mut evidence) = (None, None, Evidence::default());
             while let Some(record) = next {
-                match postcard::from_bytes(&record[prefix.len() + 1 + size_of::<Position>()..])? {
+                let note = postcard::from_bytes(&record[prefix.len() + 1 + size_of::<Position>()..])?;
+                evidence.is_known |= has_gap || !matches!(note, Note::Now { .. });
+                match note {
                     Note::InBase(located) => then = Some(located),
                     Note::Before(located) => then = located,
-                    Note::Since { is_absent: now } => is_absent = Some(now),
+                    Note::Since { is_absent: now, before, state } => {
+                        (is_absent, changed_before, last) = (Some(now), before.filter(|_| !has_gap), state);
+                        let is_covered = before.is_some_and(|before| before <= self.coverage.until);
+                        evidence.has_covered_change |= is_covered;
+                        evidence.has_later_change |= !is_covered;
+                    }
+                    Note::Now { digest } => evidence.now = Some(digest),
                 }
                 next = notes.next_with(prefix)?;
             }
             if std::mem::replace(&mut last_partition, partition) != partition {
                 collections.clear();
             }
-            let has_gap = self.has_gap(partition);
             // A partition's keys sort before its pages.
             let collection = match subject {
                 Subject::Key(_) if self.suspects_heads => {
                     let Some(collection) = then.and_then(|it| it.spot.held.collection) else { continue };
                     Some(collection)
                 }
-                Subject::Key(_) if has_gap || is_absent.is_some() => {
+                Subject::Key(_) if self.is_after_loss || has_gap || is_absent.is_some() => {
                     then.and_then(|it| it.spot.held.collection)
                 }
                 Subject::Page { collection, .. } if then.is_some() && collections.contains(&collection) => {
@@ -355,19 +440,26 @@ impl<'a> Search<'a> {
                 _ => continue,
             };
             collections.extend(collection);
-            let mut head = Vec::new();
-            head.put_u16(partition);
-            head.put_u64(collection.unwrap_or(0));
-            put_subject(&mut head, subject);
-            head.put_u8((is_absent == Some(true) && !has_gap).into());
-            let Some(located @ Located { pack, spot }) = then else {
-                push(values, &[&head])?;
-                continue;
+            let mut want = |role: Role, located: Option<Located>| {
+                let mut head = Vec::new();
+                head.put_u16(partition);
+                head.put_u64(collection.unwrap_or(0));
+                put_subject(&mut head, subject);
+                append(&mut head, &role);
+                let Some(located @ Located { pack, spot }) = located else { return push(values, &[&head]) };
+                let mut order = [pack.0, pack.1, spot.block.offset].map(u64::to_be_bytes).concat();
+                append(&mut order, &located);
+                count += 1;
+                push(&wanted, &[&order, &head])
             };
-            let mut order = [pack.0, pack.1, spot.block.offset].map(u64::to_be_bytes).concat();
-            append(&mut order, &located);
-            push(&wanted, &[&order, &head])?;
-            count += 1;
+            if last.is_some() {
+                want(Role::Last, last)?;
+            }
+            evidence.has_pages = last.is_some_and(|last| last.spot.held.collection.is_some());
+            let evidence =
+                Some(evidence).filter(|_| self.is_after_loss && matches!(subject, Subject::Key(_)));
+            let is_absent = evidence.map_or(is_absent == Some(true) && !has_gap, |it| it.now.is_none());
+            want(Role::Then { is_absent, changed_before, evidence }, then)?;
         }
         Ok((sorted(wanted)?, count))
     }

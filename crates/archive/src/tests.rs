@@ -1,5 +1,7 @@
 //! Random histories against a plain model, and archives that are damaged or old.
 
+mod scenes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::panic::catch_unwind;
@@ -88,6 +90,7 @@ struct Answer {
 
 struct Archiver {
     ledger: Ledger,
+    last: Option<Commit>,
     /// They are taken late, and out of order.
     answers: Vec<(Question, Option<Answer>)>,
     /// Each with its snapshot, from when that has been asked for.
@@ -98,7 +101,7 @@ impl Archiver {
     fn start(archive: &Archive) -> Archiver {
         let last = archive.newest().unwrap();
         let ledger = Ledger::after(last.clone(), archive.places(last.as_ref()).unwrap());
-        Archiver { ledger, answers: Vec::new(), bases: Vec::new() }
+        Archiver { ledger, last, answers: Vec::new(), bases: Vec::new() }
     }
 
     fn ask(&mut self, cluster: &Cluster, partition: u16, most: usize) {
@@ -134,10 +137,10 @@ impl Archiver {
 
     fn commit(&mut self, archive: &Archive) {
         let Some(sealed) = self.ledger.seal() else { return };
-        if !archive.append(&sealed).unwrap() {
-            return *self = Archiver::start(archive);
-        }
-        assert!(archive.append(&sealed).unwrap(), "a commit whose answer was lost is still ours");
+        let append = || archive.append(self.last.as_ref(), &sealed).unwrap();
+        let Some(stored) = append() else { return *self = Archiver::start(archive) };
+        assert!(append().is_some(), "a commit whose answer was lost is still ours");
+        self.last = Some(stored);
         // As the command's retention does: a rival that slept for longer than is kept has filled a deleted commit's place.
         if archive.newest().unwrap().unwrap().first > sealed.commit().number {
             return *self = Archiver::start(archive);
@@ -237,7 +240,7 @@ fn rewind(
     (0..).zip(&places).for_each(|(partition, place)| tell(&mut search, partition, place));
     search.choose_bases(&newest, &places)?;
     for key in state.keys().filter(|key| search.has_gap(key[0].into())) {
-        search.note_change(key[0].into(), key, false)?;
+        search.note_change(key[0].into(), key, false, None)?;
     }
     let mut seen = BTreeSet::new();
     search.finish(|Found { change: Change { subject, value }, is_absent, .. }| {
@@ -263,7 +266,7 @@ fn check(cluster: &Cluster, archive: &Archive, seed: u64) -> usize {
         for (key, value) in
             cluster.logs[usize::from(partition)][answer.batches].iter().flat_map(|it| &it.changes)
         {
-            search.note_change(partition, key, value.is_none()).unwrap();
+            search.note_change(partition, key, value.is_none(), None).unwrap();
         }
     };
     let covered = Vec::from_iter(spans.iter().flat_map(|span| span.start().0..=span.end().0).map(Second));
@@ -380,7 +383,14 @@ fn breaking_any_rule_is_noticed() {
     let text = String::from_iter(sources.iter().map(|path| fs::read_to_string(path).unwrap()));
     let hooked =
         text.split(concat!("hooks::sabotaged", "(\"")).skip(1).filter_map(|rest| rest.split('"').next());
-    assert_eq!(BTreeSet::from_iter(hooked), RULES.into());
+    assert_eq!(
+        BTreeSet::from_iter(hooked),
+        RULES.into_iter().chain(scenes::RULES.map(|(rule, _)| rule)).collect()
+    );
+    for (rule, scene) in scenes::RULES {
+        hooks::observe(Some(Rc::new(Saboteur(rule))));
+        assert!(catch_unwind(scene).is_err(), "{rule}");
+    }
     for rule in RULES {
         hooks::observe(Some(Rc::new(Saboteur(rule))));
         // The same seeds pass when nothing is broken.
@@ -485,7 +495,9 @@ fn write_sample(folder: &Path) {
             Some(Second(told)),
             &batches[..changes.len().min(1)],
         );
-        assert!(archive.append(&ledger.seal().unwrap()).unwrap());
+        assert!(
+            archive.append(archive.newest().unwrap().as_ref(), &ledger.seal().unwrap()).unwrap().is_some()
+        );
     };
     let value = |kind, bytes| Some(Value { kind, deadline_ms: 7, bytes });
     let key = |key, value| Change { subject: Subject::Key(key), value };

@@ -54,7 +54,9 @@ pub(crate) fn ask(
 
 pub(crate) struct LogPage<'a> {
     pub cursor: &'a [u8],
-    /// The owner's time, if the page reaches the log's end.
+    /// It reaches the log's end.
+    pub is_last: bool,
+    /// The owner's time, if it does and that is not in doubt.
     pub told: Option<Second>,
     /// Without the cluster's own keys, except the catalog.
     pub batches: Vec<Batch<'a>>,
@@ -70,8 +72,13 @@ fn parse(reply: &Value) -> Option<LogPage<'_>> {
     let [Value::Bulk(cursor), Value::Integer(unix_ms), Value::Array(batches)] = reply.as_array()? else {
         return None;
     };
-    let told = u64::try_from(*unix_ms).ok().map(Second::of_ms);
-    Some(LogPage { cursor, told, batches: batches.iter().map(parse_batch).collect::<Option<_>>()? })
+    let told = u64::try_from(*unix_ms).ok().filter(|&unix_ms| unix_ms > 0).map(Second::of_ms);
+    Some(LogPage {
+        cursor,
+        is_last: *unix_ms >= 0,
+        told,
+        batches: batches.iter().map(parse_batch).collect::<Option<_>>()?,
+    })
 }
 
 fn parse_batch(batch: &Value) -> Option<Batch<'_>> {

@@ -250,6 +250,30 @@ fn a_key_that_is_written_during_a_rewind_is_left_and_named() {
     assert!(have(&mut client, &keys[..399], "good") && have(&mut client, &keys[399..], "newer"));
 }
 
+/// B908
+#[test]
+fn a_relative_time_is_refused_while_its_rewind_is_unfinished() {
+    let cluster = Cluster::behind_a_gateway(1);
+    let (keys, mut client) = (numbered("trip", 20), cluster.connect());
+    set_all(&mut client, &keys, "good");
+    let _archiver = cluster.archiver(&[]);
+    cluster.await_cover(0);
+    cluster.await_cover(quiet_second());
+    let rewind = |from, to| cluster.run(&["rewind", "--from", from, "--to", to, "--match", "trip:*"]);
+    let failed = rewind("unmounted", "0s ago");
+    assert_ends(&failed, 1, "cannot use unmounted");
+    let said = String::from_utf8(failed.stderr).unwrap();
+    let meant = said.lines().next().unwrap().strip_prefix("Going back to ").unwrap();
+    set_all(&mut client, &keys, "bad");
+    cluster.await_cover(quiet_second());
+    assert_ends(&rewind("history", "0s ago"), 1, &format!("To finish it, give --to {meant}."));
+    assert_eq!(client.insist("DBSIZE"), Value::Integer(20));
+    assert_ends(&rewind("history", meant), 0, "Rewound 20 keys");
+    assert!(have(&mut client, &keys, "good"));
+    cluster.await_cover(quiet_second());
+    assert_ends(&rewind("history", "0s ago"), 0, "Nothing was written");
+}
+
 pub fn files_in(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()

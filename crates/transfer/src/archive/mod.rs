@@ -15,11 +15,11 @@ mod retention;
 mod tailing;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Error, Result, ensure};
+use anyhow::{Error, Result, anyhow, ensure};
 use tenure_archive::{Archive, Commit, Ledger};
 use tracing::info;
 
@@ -74,6 +74,7 @@ struct Term {
     archiver: Arc<Archiver>,
     ledger: Mutex<Ledger>,
     keep: Duration,
+    began: Instant,
     /// When each partition's log is to be read next.
     due: Mutex<Vec<Instant>>,
     is_over: AtomicBool,
@@ -152,7 +153,21 @@ impl Term {
         info!(keep = %humantime::format_duration(keep), "archiving to {}", archiver.archive);
         *lock(&archiver.status) = Status { last, is_active: true, bases_lacking: ledger.bases_lacking() };
         let (is_over, failure) = Default::default();
-        Ok(Term { archiver: archiver.clone(), ledger: ledger.into(), keep, due, is_over, failure })
+        Ok(Term {
+            archiver: archiver.clone(),
+            ledger: ledger.into(),
+            keep,
+            began: Instant::now(),
+            due,
+            is_over,
+            failure,
+        })
+    }
+
+    fn timed_ledger(&self) -> MutexGuard<'_, Ledger> {
+        let mut ledger = lock(&self.ledger);
+        ledger.set_uptime(self.began.elapsed());
+        ledger
     }
 
     fn is_over(&self) -> bool {
@@ -172,7 +187,8 @@ impl Term {
     fn serve(self: &Arc<Term>) -> Result<()> {
         self.spawn(tailing::oversee);
         bases::start(self);
-        self.spawn(|term| retention::enforce(term));
+        let covered = lock(&self.archiver.status).last.as_ref().and_then(|last| last.coverage.last());
+        self.spawn(move |term| retention::enforce(term, covered));
         let (archiver, mut sealed_at, mut warnings) = (&self.archiver, Instant::now(), Warnings::default());
         while !self.is_over() {
             sleep(TICK);
@@ -187,21 +203,28 @@ impl Term {
             let sealed = lock(&self.ledger).seal();
             if let Some(sealed) = sealed {
                 sealed_at = Instant::now();
-                let is_ours = loop {
-                    match archiver.archive.append(&sealed) {
+                let last = lock(&archiver.status).last.clone();
+                let stored = loop {
+                    lock(&self.failure).take().map_or(Ok(()), Err)?;
+                    match archiver.archive.append(last.as_ref(), &sealed) {
                         Err(error) if !archiver.is_stopping() => warnings.give(&error),
                         outcome => break outcome?,
                     }
                     sleep(COMMIT_PERIOD);
                 };
-                if !is_ours {
+                let Some(stored) = stored else {
                     info!("another archiver is at work; this one goes on when that falls silent");
                     return Ok(());
-                }
-                archiver.note_commit(sealed.commit());
+                };
+                archiver.note_commit(&stored);
                 let ledger = &mut *lock(&self.ledger);
                 ledger.note_stored(sealed);
                 lock(&archiver.status).bases_lacking = ledger.bases_lacking();
+            }
+            if let Some(second) = lock(&self.ledger).awaited_second() {
+                warnings.give(&anyhow!(
+                    "the cluster's time has gone back, so no second is covered until {second}"
+                ));
             }
             if is_last {
                 break;

@@ -157,7 +157,7 @@ impl<'a> Tailer<'a> {
             return Ok(false);
         }
         due.sort_unstable();
-        let ledger = lock(&self.term.ledger);
+        let ledger = self.term.timed_ledger();
         let questions = Vec::from_iter(due.iter().take(MOST_AT_ONCE).map(|&(_, it)| ledger.question(it)));
         drop(ledger);
         self.poll(&questions).map(|()| true)
@@ -208,16 +208,20 @@ impl<'a> Tailer<'a> {
 
     /// Returns how long the next question can wait.
     fn take_page(&mut self, question: &Question, page: &LogPage<'_>) -> Duration {
-        let (ledger, partitions) = (&mut *lock(&self.term.ledger), self.term.archiver.archive.partitions());
+        let (ledger, partitions) = (&mut *self.term.timed_ledger(), self.term.archiver.archive.partitions());
         let before = ledger.bytes();
         ledger.take_answer(question, page.cursor, page.told, &page.batches);
         let (since, bytes) = self.progress.entry(question.partition).or_insert((Instant::now(), 0));
         *bytes += ledger.bytes() - before;
-        if page.told.is_none() {
+        if !page.is_last {
             self.behind.insert(question.partition);
             return Duration::ZERO;
         }
         self.behind.remove(&question.partition);
+        if page.told.is_none() {
+            self.warnings
+                .give(&anyhow!("no second is covered while {} doubts the cluster's time", self.node));
+        }
         let pause = pause_after(std::mem::take(bytes), std::mem::replace(since, Instant::now()).elapsed());
         if question.cursor.is_empty() {
             // This spreads the partitions' turns over the period.

@@ -1,6 +1,8 @@
 //! `tenure rewind`. It makes a whole [`plan`] first, so that no error of the archive's can stop it halfway.
 
 mod plan;
+mod start;
+mod target;
 mod watch;
 
 use std::ffi::OsString;
@@ -9,12 +11,14 @@ use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
-use tenure_archive::{Archive, Commit, Search, Second, run_jobs};
+use tenure_archive::{Archive, Commit, Search, Second, Value, run_jobs};
 use tenure_commands::Database;
 
 use self::plan::{ABSENT, Plan};
+use self::start::Start;
+use self::target::Target;
 use self::watch::Watch;
 use crate::cluster::Cluster;
 use crate::deadlines::time_of;
@@ -25,9 +29,13 @@ use crate::options::Options;
 use crate::pace::Pace;
 use crate::record::{Omission, Record};
 use crate::selection::{Selection, parse_database};
+use crate::snapshot;
 
 /// A running archiver covers a second within this time of it.
 const USUAL_LAG: Duration = Duration::from_secs(5);
+const SNAPSHOT_TRIES: usize = 20;
+/// An owner keeps no snapshot for a second after it has run out of room.
+const SNAPSHOT_PAUSE: Duration = Duration::from_millis(250);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -52,17 +60,21 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let selection = Arc::new(Selection::new(&args.pattern, Some(args.db))?);
+    let (began, selection) = (Instant::now(), Arc::new(Selection::new(&args.pattern, Some(args.db))?));
     Second::parse(&args.to, Second::default())?;
-    let archive = Archive::open(&args.from)?;
     let mut cluster = Cluster::open(args.options.endpoint()?)?;
-    archive.check_pool(&cluster.source()?.pool)?;
-    let now = Second::of_ms(time_of(&mut cluster)? as u64);
-    let second = Second::parse(&args.to, now)?;
-    ensure!(second <= now, "{second} is in the future: the cluster's time is {now}");
-    let newest = newest_for(&archive, second)?;
+    let (source, start) = (cluster.source()?, Start::at(began, &mut cluster)?);
+    let marks = start.mark_logs(&cluster, source.partitions)?;
+    let watch = Watch::begin(&cluster, start.second, marks, &selection, args.options.jobs);
+    let target = Target::fix(&args, &mut cluster, start.second)?;
+    eprintln!("Going back to {}", target.second);
+    // Before the archive is opened, since a try that fails there has used up the time too.
+    let is_remembered = args.dry_run || target.remember(&mut cluster)?;
+    let archive = Archive::open(&args.from)?;
+    archive.check_pool(&source.pool)?;
+    let is_after_loss = archive.generation() < source.generation;
 
-    let (said_at, jobs) = (Mutex::new(Instant::now()), args.options.jobs);
+    let said_at = Mutex::new(Instant::now());
     let progress = |step: &str, done, all| {
         let said_at = &mut *lock(&said_at);
         if said_at.elapsed() >= PROGRESS_PERIOD {
@@ -70,29 +82,92 @@ pub fn run(args: Args) -> Result<()> {
             *said_at = Instant::now();
         }
     };
+    let (second, jobs) = (target.second, args.options.jobs);
+    let newest = newest_for(&archive, second)?;
+    if let Err(uncovered) = check_covered(&newest, second, now(&mut cluster)?) {
+        if target.is_relative && !args.dry_run {
+            target.forget(&mut cluster)?;
+        }
+        return Err(uncovered);
+    }
     let matches = |key: &[u8]| selection.has(key);
     let mut search = Search::new(&archive, &newest, second, &matches, jobs, &progress)?;
     let places = archive.places(Some(&newest))?;
-    let watch = Watch::begin(&cluster, &archive, &places, &selection, &mut search, jobs)?;
-    search.choose_bases(&newest, &places)?;
-    name_keys_after_gaps(&cluster, &search, archive.partitions(), jobs)?;
-    let plan = Plan::make(search, time_of(&mut cluster)? as u64, args.dry_run)?;
+    if is_after_loss {
+        eprintln!(
+            "The cluster has accepted a loss, or its pool was renamed. Keys that are missing come back, and what was written \
+             from {} on is kept",
+            newest.coverage.until
+        );
+        search.choose_bases(&newest, &places)?;
+        search.follow_loss();
+        show_present_keys(&cluster, &search, archive.partitions(), &args.options)?;
+    } else {
+        watch.complete(&cluster, &places, second, &mut search, jobs)?;
+        search.choose_bases(&newest, &places)?;
+        name_keys_after_gaps(&cluster, &search, archive.partitions(), jobs)?;
+    }
+    let plan = Plan::make(search, &watch, time_of(&mut cluster)? as u64, args.dry_run)?;
+    describe(&plan, second);
+    if args.dry_run {
+        eprintln!("Nothing was written. To do it, give --to {second}");
+        return Ok(());
+    } else if plan.partitions.is_empty() {
+        eprintln!("Nothing was written");
+    } else {
+        let undo = watch.open_for(&plan.partitions, now(&mut cluster)?.next());
+        if is_after_loss {
+            eprintln!("Only an archive that was begun since can undo this: rewind from that to {undo}");
+        } else {
+            eprintln!("To undo this, run it again with --to {undo}");
+            if newest.coverage.until < start.second.less(2 * USUAL_LAG.as_secs()) {
+                eprintln!(
+                    "That needs `tenure archive`, which has covered nothing since {}",
+                    newest.coverage.until
+                );
+            }
+        }
+        apply(cluster.clone(), &plan, second, &watch, &args.options, &progress).inspect_err(|_| {
+            // Its deletes may have made room.
+            _ = is_remembered || target.remember(&mut cluster).is_ok();
+        })?;
+    }
+    ensure!(
+        plan.named == 0,
+        "{} keys were left, and standard output names them. To put one back, delete it and run this again with --to {second}",
+        HumanCount(plan.named)
+    );
+    target.forget(&mut cluster)
+}
 
+fn now(cluster: &mut Cluster) -> Result<Second> {
+    time_of(cluster).map(|unix_ms| Second::of_ms(unix_ms as u64))
+}
+
+/// H33: an archive that covers the future has not yet heard that the time has gone back.
+fn check_covered(newest: &Commit, second: Second, now: Second) -> Result<()> {
+    newest.coverage.check(second)?;
+    let span = newest.coverage.spans().into_iter().find(|span| span.contains(&second));
+    ensure!(span.is_none_or(|span| !now.is_well_before(*span.end())), "{}", went_back(second));
+    Ok(())
+}
+
+fn went_back(second: Second) -> String {
+    format!(
+        "the cluster's time has gone back, so {second} may have come twice. Run `tenure archive`, which finds the seconds that \
+         can still be had"
+    )
+}
+
+fn describe(plan: &Plan, second: Second) {
     let (restored, deleted) = (HumanCount(plan.restored), HumanCount(plan.deleted));
     eprintln!("To be as at {second}: {restored} keys to restore, and {deleted} to delete");
     if plan.expired > 0 {
         eprintln!("{} keys of that time have expired since, and are not restored", HumanCount(plan.expired));
     }
-    if args.dry_run || plan.partitions.is_empty() {
-        eprintln!("Nothing was written");
-        return Ok(());
+    if plan.later > 0 {
+        eprintln!("{} keys keep a later write", HumanCount(plan.later));
     }
-    let undo = watch.open_for(&plan.partitions, Second::of_ms(time_of(&mut cluster)? as u64).next());
-    eprintln!("To undo this, run it again with --to {undo}");
-    if newest.coverage.until < now.less(2 * USUAL_LAG.as_secs()) {
-        eprintln!("That needs `tenure archive`, which has covered nothing since {}", newest.coverage.until);
-    }
-    apply(cluster, &plan, &watch, &args.options, &progress)
 }
 
 /// It waits for a second that has only just passed.
@@ -117,13 +192,42 @@ fn name_keys_after_gaps(cluster: &Cluster, search: &Search<'_>, partitions: u16,
         );
     }
     run_jobs(jobs, cluster, gaps.into_iter().map(Ok), |cluster, partition| {
-        cluster.list(first_slot(partition, partitions), |key| search.note_change(partition, key, false))
+        cluster.list(first_slot(partition, partitions), |key| search.note_change(partition, key, false, None))
+    })
+}
+
+/// H36
+fn show_present_keys(
+    cluster: &Cluster,
+    search: &Search<'_>,
+    partitions: u16,
+    options: &Options,
+) -> Result<()> {
+    let pace = Pace::unseen(options.rate);
+    run_jobs(options.jobs, cluster, (0..partitions).map(Ok), |cluster, partition| {
+        let show = |Record { key, kind, deadline_ms, value }: &Record| {
+            search.note_present(
+                partition,
+                key,
+                Value { kind: *kind, deadline_ms: *deadline_ms, bytes: value },
+            )
+        };
+        for _ in 0..SNAPSHOT_TRIES {
+            let take =
+                |portion: snapshot::Portion, _| portion.records.iter().try_for_each(show).map(|()| true);
+            if snapshot::read(cluster, first_slot(partition, partitions), &pace, take)? {
+                return Ok(());
+            }
+            sleep(SNAPSHOT_PAUSE);
+        }
+        bail!("the owner of partition {partition} keeps losing its snapshot")
     })
 }
 
 fn apply(
     mut cluster: Cluster,
     plan: &Plan,
+    second: Second,
     watch: &Arc<Watch>,
     options: &Options,
     progress: tenure_archive::Progress<'_>,
@@ -149,8 +253,10 @@ fn apply(
         Ok(())
     })
     .and_then(|()| cluster.confirm())
-    .context("the rewind is incomplete, and must be run again")?;
-    loader.finish().context("every other key was rewound; stop their writers, and run it again")?;
+    .with_context(|| format!("the rewind is incomplete, and must be run again with --to {second}"))?;
+    let advice =
+        || format!("every other key was rewound; stop their writers, and run it again with --to {second}");
+    loader.finish().with_context(advice)?;
     eprintln!("Rewound {} keys in {:.1} s", HumanCount(all), began.elapsed().as_secs_f64());
     Ok(())
 }

@@ -10,9 +10,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use tenure_archive::{Change, Found, Search, Section, Subject};
+use tenure_archive::{Change, Fate, Found, Search, Section, Subject};
 use tenure_collections::PageId;
 
+use super::watch::Watch;
 use crate::assembly::Assembly;
 use crate::backup_file::{Reader, Writer};
 use crate::record::{Record, quoted};
@@ -30,25 +31,31 @@ pub(super) struct Plan {
     pub deleted: u64,
     /// They were there then, and their deadlines have passed since.
     pub expired: u64,
+    /// H36: those that are left with a later value, and those that are left and named.
+    pub later: u64,
+    pub named: u64,
     file: Arc<File>,
     sections: BTreeMap<u16, Range<u64>>,
 }
 
 impl Plan {
     /// With `lists_keys`, standard output gets a line for each.
-    pub fn make(search: Search<'_>, now_ms: u64, lists_keys: bool) -> Result<Plan> {
+    pub fn make(search: Search<'_>, watch: &Watch, now_ms: u64, lists_keys: bool) -> Result<Plan> {
         let file = Arc::new(tempfile::tempfile().with_context(spill::no_room)?);
         let plan = Plan {
             partitions: Vec::new(),
             restored: 0,
             deleted: 0,
             expired: 0,
+            later: 0,
+            named: 0,
             file,
             sections: BTreeMap::new(),
         };
-        let (directory, list) = (env::temp_dir(), lists_keys.then(|| BufWriter::new(stdout())));
+        let (directory, list) = (env::temp_dir(), Some(BufWriter::new(stdout())));
         let (section, batch, large) = Default::default();
-        let mut maker = Maker { plan, now_ms, directory: &directory, list, section, batch, large };
+        let mut maker =
+            Maker { plan, watch, now_ms, directory: &directory, lists_keys, list, section, batch, large };
         search.finish(|found| maker.take(found))?;
         maker.end_section()?;
         maker.write_list(BufWriter::flush)?;
@@ -67,8 +74,10 @@ impl Plan {
 
 struct Maker<'a> {
     plan: Plan,
+    watch: &'a Watch,
     now_ms: u64,
     directory: &'a Path,
+    lists_keys: bool,
     list: Option<BufWriter<Stdout>>,
     /// The partition that is being written, and where it began.
     section: Option<(u16, u64, Writer<Arc<File>>)>,
@@ -80,7 +89,7 @@ struct Maker<'a> {
 impl Maker<'_> {
     fn take(
         &mut self,
-        Found { partition, change: Change { subject, value }, is_absent }: Found<'_>,
+        Found { partition, change: Change { subject, value }, is_absent, changed_before, fate }: Found<'_>,
     ) -> Result<()> {
         let key = match (subject, value, &mut self.large) {
             (Subject::Key(key), ..) => Bytes::copy_from_slice(key),
@@ -88,10 +97,13 @@ impl Maker<'_> {
                 let page = (PageId { collection, number }, Bytes::copy_from_slice(value.bytes));
                 return large.take(&mut Vec::new(), &[page]).with_context(spill::no_room);
             }
-            // Its head has expired.
+            // Its head has expired, or is left.
             _ => return Ok(()),
         };
         self.end_large()?;
+        if fate != Fate::Rewound {
+            return self.leave(&key, fate);
+        }
         let alive = value.filter(|value| value.deadline_ms == 0 || value.deadline_ms > self.now_ms);
         self.plan.expired += u64::from(value.is_some() && alive.is_none());
         if alive.is_none() && is_absent {
@@ -103,9 +115,12 @@ impl Maker<'_> {
             self.section =
                 Some((partition, start, Writer::new(self.plan.file.clone()).with_context(spill::no_room)?));
         }
-        self.write_list(|list| {
-            writeln!(list, "{}\t{}", quoted(&key), alive.map_or("delete", |_| "restore"))
-        })?;
+        self.watch.vet(partition, &key, changed_before);
+        if self.lists_keys {
+            self.write_list(|list| {
+                writeln!(list, "{}\t{}", quoted(&key), alive.map_or("delete", |_| "restore"))
+            })?;
+        }
         let Some(value) = alive else {
             self.plan.deleted += 1;
             return self.add(Record { key, kind: ABSENT, deadline_ms: 0, value: Bytes::new() });
@@ -117,6 +132,17 @@ impl Maker<'_> {
         large.take(&mut whole, &[])?;
         self.large = whole.is_empty().then_some(large);
         whole.pop().map_or(Ok(()), |record| self.add(record))
+    }
+
+    fn leave(&mut self, key: &[u8], fate: Fate) -> Result<()> {
+        self.plan.later += u64::from(fate == Fate::Later);
+        let reason = match fate {
+            Fate::Overtaken => "it was written after the archive's last second",
+            Fate::Unknown => "its value may be a later one than the archive has, or an older one",
+            _ => return Ok(()),
+        };
+        self.plan.named += 1;
+        self.write_list(|list| writeln!(list, "{}\t{reason}", quoted(key)))
     }
 
     /// A reader that has seen enough, such as `head`, is no failure.

@@ -1,19 +1,21 @@
-//! A rewind's own reading of the logs, from where the archive ends.
+//! A rewind's own reading of the logs.
 //!
-//! What it finds at first tells the search of keys that have changed, so the archiver may be behind or down. H11: what it
-//! finds later was written during the rewind, and such a key is left as it is.
+//! From where the archive ends, they tell the search of keys that have changed, so the archiver may be behind or down.
+//! H11: from [the command's start](super::start), they tell of keys that clients have written since, which are left.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
+use std::iter::repeat;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use tenure_archive::{Archive, Place, Search, Second, Subject, run_jobs};
+use tenure_archive::{Place, Search, Second, Subject, run_jobs};
 use tenure_resp::{Value, key_slot};
 
+use super::start::{Mark, READER};
 use crate::cluster::{Cluster, RETRY_PAUSE};
 use crate::connection::printable;
 use crate::follow::lock;
@@ -30,10 +32,15 @@ const PARTITIONS_AT_ONCE: usize = 64;
 struct Tail {
     partition: u16,
     cursor: Vec<u8>,
-    told: Second,
+    /// The hold takes in this one too.
+    kept: Vec<u8>,
+    /// `None` while its owner doubts the time.
+    told: Option<Second>,
     /// It has met a gap, so keys may have been written unseen.
     has_gap: bool,
     is_closed: bool,
+    /// H34: its mark came late. These are the hashes of the keys that may have been written between the start and that.
+    doubted: Option<HashSet<u64>>,
     /// By a key's hash, whether it is absent now. Two keys that share one are both left, and named.
     written: HashMap<u64, bool>,
     /// Those that the rewind is done with. Its own writes must not fill the map.
@@ -43,7 +50,7 @@ struct Tail {
 
 pub(super) struct Watch {
     selection: Arc<Selection>,
-    reader: u64,
+    start: Second,
     tails: Vec<Mutex<Tail>>,
     hasher: RandomState,
     /// Every write of the rewind is of this second or a later one.
@@ -51,39 +58,25 @@ pub(super) struct Watch {
 }
 
 impl Watch {
-    /// Tells the search of what the archive lacks, and goes on reading in the background.
+    /// It goes on reading in the background.
     pub fn begin(
         cluster: &Cluster,
-        archive: &Archive,
-        places: &[Place],
+        start: Second,
+        marks: Vec<Mark>,
         selection: &Arc<Selection>,
-        search: &mut Search<'_>,
         jobs: u16,
-    ) -> Result<Arc<Watch>> {
-        let tail = |(partition, place): (u16, &Place)| Tail {
-            partition,
-            cursor: place.cursor.clone(),
-            ..Tail::default()
+    ) -> Arc<Watch> {
+        let tail = |(partition, Mark { cursor, is_late })| {
+            let (has_gap, doubted) = (cursor.is_empty(), is_late.then(HashSet::new));
+            Tail { partition, cursor, has_gap, doubted, ..Tail::default() }
         };
         let watch = Arc::new(Watch {
             selection: selection.clone(),
-            // All rewinds share a hold, so that no number of them takes the archiver's place.
-            reader: archive.reader() ^ 1,
-            tails: (0..).zip(places).map(tail).map(Mutex::new).collect(),
+            start,
+            tails: (0..).zip(marks).map(tail).map(Mutex::new).collect(),
             hasher: RandomState::new(),
             undo: OnceLock::new(),
         });
-        run_jobs(jobs, cluster, watch.tails.chunks(PARTITIONS_AT_ONCE).map(Ok), |cluster, tails| {
-            let mut tails = Vec::from_iter(tails.iter().map(lock));
-            watch.catch_up(cluster, &mut tails, |tail, key, is_absent| {
-                search.note_change(tail.partition, key, is_absent)
-            })
-        })?;
-        for mut tail in watch.tails.iter().map(lock) {
-            if std::mem::take(&mut tail.has_gap) {
-                search.note_gap(tail.partition);
-            }
-        }
         let (weak, cluster) = (Arc::downgrade(&watch), cluster.clone());
         thread::spawn(move || {
             loop {
@@ -99,19 +92,58 @@ impl Watch {
                 });
             }
         });
-        Ok(watch)
+        watch
+    }
+
+    /// Tells the search of what the archive lacks. `second` is the rewind's.
+    pub fn complete(
+        &self,
+        cluster: &Cluster,
+        places: &[Place],
+        second: Second,
+        search: &mut Search<'_>,
+        jobs: u16,
+    ) -> Result<()> {
+        let tail = |(partition, place): (u16, &Place)| Tail {
+            partition,
+            cursor: place.cursor.clone(),
+            ..Tail::default()
+        };
+        let tails = Vec::from_iter((0..).zip(places).map(tail).map(Mutex::new));
+        run_jobs(jobs, cluster, tails.chunks(PARTITIONS_AT_ONCE).map(Ok), |cluster, tails| {
+            let mut tails = Vec::from_iter(tails.iter().map(lock));
+            // The two readings share a hold, so neither may move it while the other is under way.
+            let watched = Vec::from_iter(tails.iter().map(|tail| self.tail(tail.partition)));
+            tails.iter_mut().zip(&watched).for_each(|(tail, watched)| tail.kept.clone_from(&watched.cursor));
+            self.catch_up(cluster, &mut tails, |tail, key, is_absent, own| {
+                // H33
+                ensure!(own.is_none_or(|own| !own.is_well_before(second)), "{}", super::went_back(second));
+                search.note_change(tail.partition, key, is_absent, own)
+            })
+        })?;
+        tails.iter().map(lock).filter(|tail| tail.has_gap).for_each(|tail| search.note_gap(tail.partition));
+        Ok(())
+    }
+
+    /// H34: for each key of the plan, with a second before which all its known changes were made.
+    pub fn vet(&self, partition: u16, key: &[u8], changed_before: Option<Second>) {
+        if changed_before.is_none_or(|before| before > self.start)
+            && let Some(doubted) = &mut self.tail(partition).doubted
+        {
+            doubted.insert(self.hasher.hash_one(key));
+        }
     }
 
     fn tail(&self, partition: u16) -> MutexGuard<'_, Tail> {
         lock(&self.tails[usize::from(partition)])
     }
 
-    /// Reads each log to its end, and gives `note` every selected key with whether it was deleted.
+    /// Reads each log to its end, and gives `note` every selected key, whether it was deleted, and its second.
     fn catch_up(
         &self,
         cluster: &mut Cluster,
         tails: &mut [MutexGuard<'_, Tail>],
-        note: impl Fn(&mut Tail, &[u8], bool) -> Result<()>,
+        note: impl Fn(&mut Tail, &[u8], bool, Option<Second>) -> Result<()>,
     ) -> Result<()> {
         let mut behind = Vec::from_iter(tails.iter_mut().map(|tail| &mut **tail));
         while !behind.is_empty() {
@@ -121,8 +153,8 @@ impl Watch {
                 log_page::ask(
                     connection,
                     slots[index],
-                    self.reader,
-                    [&behind[index].cursor, &[]],
+                    READER,
+                    [&behind[index].cursor, &behind[index].kept],
                     USUAL_BYTES,
                 );
             })?;
@@ -132,32 +164,32 @@ impl Watch {
                         bail!("cannot read the cluster's latest changes: {}", printable(text))
                     }
                     Value::Null | Value::Error(_) => {
-                        (tail.has_gap, tail.cursor) = (true, Vec::new());
+                        (tail.has_gap, tail.cursor, tail.kept) = (true, Vec::new(), Vec::new());
                         behind.push(tail);
                         continue;
                     }
                     reply => LogPage::of(reply)?,
                 };
-                for change in page.batches.iter().flat_map(|batch| &batch.changes) {
+                for (change, second) in
+                    page.batches.iter().flat_map(|it| it.changes.iter().zip(repeat(it.second)))
+                {
                     match change.subject {
                         Subject::Key(key) if self.selection.has(key) => {
-                            note(tail, key, change.value.is_none())?
+                            note(tail, key, change.value.is_none(), second)?
                         }
                         _ => {}
                     }
                 }
                 page.cursor.clone_into(&mut tail.cursor);
-                match page.told {
-                    Some(told) => tail.told = told,
-                    None => behind.push(tail),
-                }
+                tail.told = page.told;
+                behind.extend((!page.is_last).then_some(tail));
             }
         }
         Ok(())
     }
 
     fn note_writes(&self, cluster: &mut Cluster, tails: &mut [MutexGuard<'_, Tail>]) -> Result<()> {
-        self.catch_up(cluster, tails, |tail, key, is_absent| {
+        self.catch_up(cluster, tails, |tail, key, is_absent, _| {
             tail.written.insert(self.hasher.hash_one(key), is_absent);
             Ok(())
         })?;
@@ -203,16 +235,22 @@ impl Watch {
 impl Bar for Watch {
     /// The keys are of one partition.
     fn bars(&self, cluster: &mut Cluster, keys: &[&Bytes]) -> Result<Vec<bool>> {
+        if !keys.iter().any(|key| is_data(key)) {
+            return Ok(vec![false; keys.len()]);
+        }
         let partition = partition_of(key_slot(keys[0]), self.tails.len() as u16);
         let mut tails = [self.tail(partition)];
         self.note_writes(cluster, &mut tails)?;
-        while Some(&tails[0].told) < self.undo.get() {
+        // A write that gets no second is in a gap, which no undoing can go to.
+        while tails[0].told.is_some_and(|told| Some(&told) < self.undo.get()) {
             sleep(RETRY_PAUSE);
             self.note_writes(cluster, &mut tails)?;
         }
         let [mut tail] = tails;
         let is_barred = |key: &&Bytes| {
-            is_data(key) && (tail.has_gap || tail.written.contains_key(&self.hasher.hash_one(&key[..])))
+            let hash = self.hasher.hash_one(&key[..]);
+            let is_doubted = tail.doubted.as_ref().is_some_and(|doubted| doubted.contains(&hash));
+            is_data(key) && (tail.has_gap || is_doubted || tail.written.contains_key(&hash))
         };
         let barred = Vec::from_iter(keys.iter().map(is_barred));
         tail.left.extend(
