@@ -158,6 +158,7 @@ Read these first, in order.
 | [changes-and-standby](changes-and-standby.md) | Following the archive |
 | [promotion](promotion.md) | Making a promotion final, and fixing its target |
 | [archive](archive.md) | The archive, and rewinding from it |
+| [rewinds-that-know](rewinds-that-know.md) | What a rewind may replace, and which seconds are known |
 | [who-costs-most](who-costs-most.md) | Naming the keys and clients that cost most, behind gateways too |
 | [export](export.md) | A way out: export, and the feed that it follows |
 | [gateway](gateway.md) | The gateway |

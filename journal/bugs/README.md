@@ -22,7 +22,6 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B675](B675-live-nodes-are-taken-over.md) | On rented machines, live nodes are taken over | Fixed in the simulator. It still happens at full size |
 | [B680](B680-gaps-at-full-rate.md) | Heavy writes leave gaps in the archive | Three causes fixed. A flood into a small pool can still do it |
 | [B690](B690-full-pool-stops-taking-expire.md) | A full pool can stop taking `EXPIRE` for good | Traced. No small change cures it |
-| [B752](B752-woken-owner-misdates-writes.md) | A rewind keeps writes that a woken owner dated too early, if their partition moves before they are read | Known from the code. The rest is fixed |
 | [B755](B755-standby-exits-at-its-start.md) | `tenure standby` exited within seconds of its start, beside a killed node | Seen once, and not traced |
 | [B810](B810-roomy-pool-says-it-is-full.md) | A nearly empty pool once answered `OOM` | Not traced |
 | [B790](B790-a-busy-connection-falls-behind.md) | Where reads are slow, a busy connection falls behind | Known by arithmetic |
@@ -256,6 +255,15 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B923, B924](B923-scans-find-nothing.md) | A scan for one tag, or by a nameless ioredis, found no keys |
 | [B933](B933-safe-on-a-quiet-moment.md) | "Safe to stop" and "ready" went by a quiet moment |
 | [B994](B994-status-hides-a-full-pool.md) | `status` said that the pool was not full when it did not know |
+| [B906](B906-rewind-replaces-write-in-flight.md) | A rewind replaced a write that was being saved |
+| [B907](B907-rewind-replaces-later-writes.md) | Beside a frozen node, it replaced writes that came after its start |
+| [B908](B908-relative-time-moves-on.md) | Run again with a relative time, it put the bad values back |
+| [B909](B909-rewind-after-loss-undoes-sound-writes.md) | After an accepted loss, it took back the writes that had survived |
+| [B910](B910-remount-splices-the-archive.md) | A folder that was unmounted for seconds broke the archive |
+| [B911](B911-clock-that-was-ahead.md) | A clock that had been ahead made rewinds delete good writes |
+| [B925](B925-doubted-time-makes-no-hole.md) | Writes got no hole while the time was in doubt |
+| [B752](B752-woken-owner-misdates-writes.md), [B926](B926-early-dates-outlive-their-owner.md) | A rewind kept writes that a woken owner had dated too early |
+| [B927](B927-time-with-two-meanings.md) | A time that contradicted its zone was taken |
 | [B912](B912-overwrite-wipes-a-promoted-cluster.md) | A process with `--overwrite` wiped a promoted cluster |
 | [B913](B913-promotions-target-moves.md) | A promotion's target moved with the clock |
 | [B914](B914-slow-standby-promotes-early.md) | A planned failover ended early if the standby's clocks were behind |
