@@ -75,6 +75,16 @@ pub(crate) struct Leap {
 }
 
 impl Commit {
+    /// Whether the commit of that number has been given up, as of this one.
+    pub(crate) fn is_void(&self, number: u64) -> bool {
+        self.sequel.void.iter().any(|&(first, last)| (first..=last).contains(&number))
+    }
+
+    /// From `first` to this one, without the void.
+    pub(crate) fn numbers_from(&self, first: u64) -> Vec<u64> {
+        (first..=self.number).filter(|&number| !self.is_void(number)).collect()
+    }
+
     /// It rises once every log has been read to its end, by questions that were asked since the commit in which it last
     /// rose was sealed. An archiver of 0.5.0 sets it back to 0.
     pub fn sweeps(&self) -> u64 {

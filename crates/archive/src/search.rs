@@ -10,7 +10,6 @@
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
-use std::ops::RangeInclusive;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{env, iter};
@@ -98,7 +97,8 @@ pub struct Search<'a> {
     matches: &'a (dyn Fn(&[u8]) -> bool + Sync),
     jobs: u16,
     progress: Progress<'a>,
-    commits: RangeInclusive<u64>,
+    /// In order.
+    commits: Vec<u64>,
     /// `None` for a partition that is not wanted.
     bases: Vec<Option<Base>>,
     suspects_heads: bool,
@@ -122,7 +122,7 @@ impl<'a> Search<'a> {
         progress: Progress<'a>,
     ) -> Result<Search<'a>> {
         newest.coverage.check(second)?;
-        let search = Search::with(archive, newest.first..=newest.number, second, matches, jobs, progress);
+        let search = Search::with(archive, Vec::new(), second, matches, jobs, progress);
         Ok(Search { coverage: newest.coverage.clone(), ..search })
     }
 
@@ -149,13 +149,14 @@ impl<'a> Search<'a> {
         let begun = bases.iter().flatten().map(|base| base.begun);
         let first = if hooks::sabotaged("H16") { begun.max() } else { begun.min() }.unwrap_or(commit.number);
         let suspects_heads = matches!(wanted, Wanted::WithPages);
-        let search = Search::with(archive, first..=commit.number, Second(u32::MAX), matches, jobs, progress);
+        let search =
+            Search::with(archive, commit.numbers_from(first), Second(u32::MAX), matches, jobs, progress);
         Ok(Search { has_gap: vec![!suspects_heads; bases.len()], bases, suspects_heads, ..search })
     }
 
     fn with(
         archive: &'a Archive,
-        commits: RangeInclusive<u64>,
+        commits: Vec<u64>,
         second: Second,
         matches: &'a (dyn Fn(&[u8]) -> bool + Sync),
         jobs: u16,
@@ -182,7 +183,7 @@ impl<'a> Search<'a> {
     /// Does step 1. `places` are as of `newest`.
     pub fn choose_bases(&mut self, newest: &Commit, places: &[Place]) -> Result<()> {
         let (archive, second) = (self.archive, self.second);
-        self.commits = archive.start_for(newest, second)?..=newest.number;
+        self.commits = newest.numbers_from(archive.start_for(newest, second)?);
         let bases = Mutex::new(vec![None::<Base>; places.len()]);
         self.each_commit("Reading the list of changes", |commit| {
             let bases = &mut *bases.lock().expect("no worker panics");
@@ -273,18 +274,17 @@ impl<'a> Search<'a> {
     }
 
     fn each_commit(&self, step: &'static str, visit: impl Fn(Commit) -> Result<()> + Sync) -> Result<()> {
-        let (done, all) = (AtomicU64::new(0), self.commits.end() + 1 - self.commits.start());
+        let (done, all) = (AtomicU64::new(0), self.commits.len() as u64);
         let links = Mutex::new(vec![(None, 0); all as usize]);
-        run_jobs(self.jobs, &(), self.commits.clone().map(Ok), |(), number| {
+        run_jobs(self.jobs, &(), self.commits.iter().enumerate().map(Ok), |(), (at, &number)| {
             let commit = self.archive.commit(number)?;
-            links.lock().expect("no worker panics")[(number - self.commits.start()) as usize] =
-                (commit.sequel.previous, commit.checksum);
+            links.lock().expect("no worker panics")[at] = (commit.sequel.previous, commit.checksum);
             visit(commit)?;
             (self.progress)(step, done.fetch_add(1, Relaxed) + 1, all);
             Ok(())
         })?;
         let links = links.into_inner().expect("no worker panics");
-        let mut pairs = self.commits.clone().skip(1).zip(links.windows(2));
+        let mut pairs = self.commits.iter().copied().skip(1).zip(links.windows(2));
         pairs.try_for_each(|(number, pair)| self.archive.check_link(number, pair[1].0, pair[0].1))
     }
 
@@ -320,7 +320,7 @@ impl<'a> Search<'a> {
         // An archiver that woke from a long pause may have filled a deleted commit's place with one of its own.
         let first = self.archive.newest()?.map(|newest| newest.first);
         ensure!(
-            first.is_some_and(|first| first <= *self.commits.start()),
+            first.is_some_and(|first| first <= self.commits[0]),
             "what was being read has become older than the archive keeps; raise the archiver's --keep"
         );
         let mut values = sorted(values)?;
