@@ -22,7 +22,7 @@ use crate::format::place::{Location, Segment, SegmentCopy};
 use crate::format::record::{Kind, Record};
 use crate::format::root::Root;
 use crate::index::Inherited;
-use crate::log::{Replay, Walk, bridged_writes};
+use crate::log::{Replay, SideLogs, Walk, find_bridge};
 use crate::segments::{Checked, Segments};
 use crate::space::all_headers;
 
@@ -93,6 +93,7 @@ struct Verified {
     logged_records: usize,
     /// Those that were read, and found lacking.
     bad_copies: BTreeSet<(Segment, MemberId)>,
+    side_logs: SideLogs,
 }
 
 /// What the sound partitions hold.
@@ -187,7 +188,11 @@ pub async fn check(pool: &Pool) -> Result<Report, Error> {
                 replay,
                 logged_records,
                 bad_copies,
+                side_logs,
             }) => {
+                side_logs.damaged.into_iter().for_each(|member| report.count_bad_copy(member));
+                report.single_copy_bytes +=
+                    u64::from(side_logs.has_one_copy) * u64::from(report.segment_bytes);
                 holders.epochs.insert(id, epoch);
                 for segment in BTreeSet::from_iter(checkpoint.segments().chain(replay.chain.segments())) {
                     report.count_copies(pool, segment, &bad_copies);
@@ -248,11 +253,21 @@ async fn verify_live(pool: &Pool, id: PartitionId, depth: Depth) -> Result<Verif
     for _ in (0..).take_while(|&attempts| attempts < ATTEMPTS || began.elapsed() < PATIENCE) {
         let segments = &Segments::new(pool.clone());
         let ((root, seats), mut invalid) = (read_root(pool, id).await?, None);
-        bridged_writes(segments, id, &root, &seats).await?;
-        match verify(segments, id, root, depth, &mut invalid).await {
-            // A later checkpoint still points at the record, so it had not been freed when it was first read.
+        let with_bridge = async {
+            // The log only grows, so it is read last.
+            let bridge = find_bridge(segments, id, &root, &seats).await?;
+            let side_logs = match depth {
+                Depth::Whole => SideLogs::survey(segments, id, &root, &bridge).await,
+                Depth::Ends => SideLogs::default(),
+            };
+            let verified = verify(segments, id, root, depth, &mut invalid).await?;
+            bridge.over(id, &root.run, verified.recovery.reach())?;
+            Ok(Verified { side_logs, ..verified })
+        };
+        match with_bridge.await {
+            // A later root still points at the record, so it had not been freed when it was first read.
             damage if invalid.is_some_and(|location| suspects.contains(&location)) => return damage,
-            Err(Error::Damaged { .. }) if !read_root(pool, id).await?.0.has_checkpoint_of(&root) => {
+            Err(Error::Damaged { .. }) if !read_root(pool, id).await?.0.has_segments_of(&root) => {
                 suspects.extend(invalid)
             }
             // A copy that is being written or freed looks bad, but not twice with a look at the root between.
@@ -316,7 +331,14 @@ async fn verify_once(
     let noted = copies.filter(|&(segment, member)| segments.bad_copies.lack(id, segment).may_be_on(member));
     let bad_copies = noted.chain(broken).collect();
     let logged_records = logged.all().len();
-    Ok(Verified { epoch: root.rank.epoch, logged_records, bad_copies, recovery, replay })
+    Ok(Verified {
+        epoch: root.rank.epoch,
+        logged_records,
+        bad_copies,
+        recovery,
+        replay,
+        side_logs: SideLogs::default(),
+    })
 }
 
 /// Every segment that the partition needs has a copy that is still in the use that it names.

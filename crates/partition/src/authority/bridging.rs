@@ -4,7 +4,7 @@
 //! is made trusted, moved or suspended. Each of those could give an heir a majority that has never had the batch.
 
 use tenure_host::hooks;
-use tenure_pool::Level;
+use tenure_pool::{Level, Pool, Sharing};
 
 use super::Authority;
 use super::quorum::{Held, Sighting};
@@ -26,6 +26,14 @@ pub(super) enum Bridging {
 pub(super) type OwnSideLog = Option<(u128, Option<u32>)>;
 
 impl Root {
+    /// Whether any one host or zone has at most one of its seats.
+    pub(crate) fn has_seats_apart(&self, pool: &Pool) -> bool {
+        let members = self.seats.members();
+        let is_apart =
+            |at: usize| members[..at].iter().all(|&it| pool.sharing(&[it, members[at]]) == Sharing::Nothing);
+        (0..members.len()).all(is_apart)
+    }
+
     /// For a new owner, whose first root follows all that the last one bridged.
     pub(crate) fn after_its_bridge(self) -> Root {
         Root { bridge: self.bridge.wrapping_add((self.level >= BRIDGES).into()), ..self }
@@ -56,8 +64,11 @@ impl Authority {
         self.changed.until(|| self.is_deposed()).await;
     }
 
+    /// C81: one seat cannot tell whether its bridge has closed. So no loss of a host or zone may leave only one.
     pub fn has_bridges(&self) -> bool {
-        self.level.get() >= BRIDGES && self.pool().majority() > 1
+        self.level.get() >= BRIDGES
+            && self.pool().majority() > 1
+            && (self.root().has_seats_apart(self.pool()) || hooks::sabotaged("C81"))
     }
 
     /// Whether a bridge may open, or take another batch. Once the seats have to change it takes none, and so closes.

@@ -15,6 +15,7 @@ use tenure_pool::{Health, Lease, Leases, Level, Members, Moment, OLDEST_LEVEL, P
 
 use super::Hearsay;
 use super::bridging::{Bridging, OwnSideLog};
+use super::deposits::Deposits;
 use super::quorum::Held;
 use crate::format::opening::Opening;
 use crate::format::root::{LogPosition, Rank, Root, Run, SeatName};
@@ -51,6 +52,7 @@ pub(crate) struct Authority {
     /// Until this worker's first, the one that it chose.
     root: Cell<Root>,
     counted: Cell<Option<Rank>>,
+    pub(super) deposits: Deposits,
     /// Of the latest root that counts.
     pub(super) level: Cell<Level>,
     pub(super) bridging: Cell<Bridging>,
@@ -94,6 +96,7 @@ impl Authority {
             confirmers: RefCell::default(),
             root: root.into(),
             counted: Cell::default(),
+            deposits: Deposits::default(),
             level: OLDEST_LEVEL.into(),
             bridging: Cell::default(),
             saved: saved.into(),
@@ -145,6 +148,10 @@ impl Authority {
         self.counted.get() >= Some(rank)
     }
 
+    pub(super) fn counted_rank(&self) -> Option<Rank> {
+        self.counted.get()
+    }
+
     /// C16: starts to write a root of the pool's level, if that has been raised.
     pub(super) fn follow_level(&self) {
         if self.own_root().is_some_and(|root| root.level < self.pool().level()) && !self.is_deposed() {
@@ -152,13 +159,13 @@ impl Authority {
         }
     }
 
-    /// C11: whether every later owner will start from this worker's newest root, or from one that follows it.
+    /// Whether every later owner will start from this worker's newest root, or from one that follows it.
     pub fn is_settled(&self) -> bool {
         !self.is_deposed() && self.counted.get() == Some(self.root.get().rank)
     }
 
     /// Takes in what a seat was last seen to hold.
-    pub(super) fn record(&self, name: SeatName, held: Option<Held>) {
+    pub(super) fn record(self: &Rc<Self>, name: SeatName, held: Option<Held>) {
         let held = held.map(|held| Held { sighting: held.sighting.judged_by(&self.root()), ..held });
         let mut places = self.places.borrow_mut();
         let Some(place) = places.iter_mut().find(|place| place.name == name) else { return };
@@ -174,6 +181,7 @@ impl Authority {
             self.level.update(|level| root.map_or(level, |root| root.level.max(level)));
         }
         drop(places);
+        self.keep_root_safe();
         self.note_places_changed();
         self.review_suspension();
     }

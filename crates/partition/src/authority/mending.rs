@@ -13,11 +13,12 @@ use tenure_host::{hooks, now, sleep};
 use tenure_pool::{Lane, MemberId, PartitionId, Pool};
 
 use super::quorum::{Held, Sighting, choose, greatest_epoch, greatest_root, named_by, possible_seats};
+use crate::error::if_readable;
 use crate::format::root::{Rank, Root, SeatName, SeatNames};
 use crate::format::seat::{Bid, OFFER_AT, OFFER_BYTES, Promise, Seat, encode_offer};
-use crate::log::bridged_writes;
+use crate::log::find_bridge;
 use crate::segments::{RETRY_PAUSE, Segments};
-use crate::{Error, Site, Write};
+use crate::{Error, Site};
 
 /// The high half of the command's tokens. A worker that draws it by chance only delays its heir.
 const MENDING: u64 = u32::from_be_bytes(*b"MEND") as u64;
@@ -69,6 +70,10 @@ impl Site {
         let (mut unread, mut seen) = (possible_seats(pool, id), Vec::<Sighting>::new());
         if pool.has_roaming_seats(id) {
             unread.extend(find_roots(pool, id).await?.iter().map(|sighting| sighting.name.member));
+        } else if pool.majority() > 1 && !hooks::sabotaged("C80.unread") {
+            // C80: the greatest may be left only in a deposit.
+            let rank = |sighting: &Sighting| sighting.seat.root.map(|root| root.rank);
+            unread.extend(find_roots(pool, id).await?.into_iter().max_by_key(rank).map(|it| it.name.member));
         }
         while let Some(member) = unread.pop() {
             if !pool.is_lost(member) && seen.iter().all(|sighting| sighting.name.member != member) {
@@ -104,13 +109,16 @@ impl SeizedSeats {
     /// The rest are left for changes of owner.
     pub const LAST_EPOCH: u32 = u32::MAX - (1 << 24);
 
-    /// C62: what is left of an open bridge. If the seats cannot tell whether it has closed, its entries may be older than the log.
-    pub async fn bridged_writes(&mut self, segments: &Segments) -> Result<Vec<Write>, Error> {
-        if choose(&segments.pool, &self.held).is_none() {
-            self.root = self.root.after_its_bridge();
-            return Ok(Vec::new());
+    /// C62: whether a bridge is open. `None` if that cannot be told, and then none counts: it may have closed, and be older than the log.
+    pub async fn has_open_bridge(&mut self, segments: &Segments) -> Result<Option<bool>, Error> {
+        let found = if_readable(find_bridge(segments, self.id, &self.root, &self.held).await)?;
+        match found.map(|found| !found.is_empty()) {
+            Some(is_open) if !is_open || choose(&segments.pool, &self.held).is_some() => Ok(Some(is_open)),
+            _ => {
+                self.root = self.root.after_its_bridge();
+                Ok(None)
+            }
         }
-        bridged_writes(segments, self.id, &self.root, &self.held).await
     }
 
     /// Makes its root the choice of every seat, as no worker may (C4), and returns what an owner starts from.

@@ -6,6 +6,7 @@
 //! - `following` is a receiver's shorter way, which rests on what its giver promises.
 //! - `briefing` spares it the reading of what the giver has in memory.
 //! - `held` is what the owner then has, and `upkeep` keeps each seat up to date with it.
+//! - `deposits` keeps its root on two hosts or zones, where two of its seats share one.
 //! - `moving` takes a seat to another memory node.
 //! - `suspension` does without a seat whose memory node has stopped, if `hearsay` agrees.
 //! - `bridging` keeps the seats still while they stand in for the log.
@@ -13,6 +14,7 @@
 
 mod bridging;
 mod briefing;
+mod deposits;
 mod following;
 mod handover;
 mod hearsay;

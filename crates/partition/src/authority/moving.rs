@@ -125,6 +125,13 @@ impl Authority {
         self.wanted_seats().any(|wanted| wanted == name) && !self.forerunners().contains(&name)
     }
 
+    /// Whether the seat has a vote, or a part in a move.
+    pub(super) fn has_use_for(&self, name: SeatName) -> bool {
+        let may_be_forerunner =
+            self.places.borrow().iter().any(|place| place.name == name) && !self.awaits_its_turn(name);
+        self.root().seats.contains(name) || self.incoming.get() == Some(name) || may_be_forerunner
+    }
+
     /// Of the seats that the root names.
     fn forerunners(&self) -> Vec<SeatName> {
         let root = self.root();

@@ -17,8 +17,8 @@ use crate::format::root::{LogPosition, Root};
 use crate::format::seat::Bid;
 use crate::index::{Checkpoint, Index, Inherited, Tail};
 use crate::log::{
-    History, Log, LoneBatches, Replay, Settled, Walk, Write, bridged_writes, can_settle, lay_over, longest,
-    read_open_run, settle, skim_open_run,
+    History, Log, LoneBatches, Reach, Replay, Settled, Walk, Write, can_settle, find_bridge, lay_over,
+    longest, read_open_run, settle, skim_open_run,
 };
 use crate::segments::Segments;
 use crate::space::Purpose;
@@ -50,8 +50,12 @@ impl Site {
         let mut latest =
             sightings.iter().filter(|seen| seen.seat.promise.bid.epoch == greatest_epoch(&sightings));
         latest.any(|seen| seen.seat.promise.lease.map(|lease| lease.word) != self.leases.cell())
-            || Recovery::read_ahead(&self.segments, id, root).await.is_ok()
-                && bridged_writes(&self.segments, id, &root, &sightings).await.is_ok()
+            || async {
+                let bridge = find_bridge(&self.segments, id, &root, &sightings).await?;
+                bridge.over(id, &root.run, Recovery::read_ahead(&self.segments, id, root).await?.reach())
+            }
+            .await
+            .is_ok()
     }
 
     /// Whether this worker could take the partition, read a copy of each of its segments, and write.
@@ -126,6 +130,10 @@ impl Recovery {
         if self.walks.is_empty() { self.ended.clone() } else { longest(self.walks.clone()).replay }
     }
 
+    pub fn reach(&self) -> Reach {
+        Reach::new(&self.root.run, &self.ended, &self.walks)
+    }
+
     pub fn bytes_read(&self) -> usize {
         let in_open_run = self.walks.iter().map(|walk| walk.replay.bytes_read - self.ended.bytes_read);
         let manifest = if self.ended.was_listed() { 0 } else { self.checkpoint.directory_bytes() };
@@ -152,7 +160,8 @@ impl Recovery {
         }
     }
 
-    async fn take_charge(
+    /// The same, with no sweep. If it finds damage, it has sent no root.
+    pub(crate) async fn take_charge(
         loaded: Option<Recovery>,
         site: &Rc<Site>,
         id: PartitionId,
@@ -161,8 +170,9 @@ impl Recovery {
         // C18: a repair may have ended on the last owner's word that it writes to a member no more.
         site.segments.pool.hear_of_departures(choice.1.check.departures).await?;
         let settling = Recovery::settle(loaded, &site.segments, id, choice.0, choice.1);
-        let ((checkpoint, Settled { replay, cursor, lone, untrusted_end }), bridged) =
-            try_join(settling, bridged_writes(&site.segments, id, &choice.1, &choice.2)).await?;
+        let ((checkpoint, Settled { replay, cursor, lone, untrusted_end, reach }), bridge) =
+            try_join(settling, find_bridge(&site.segments, id, &choice.1, &choice.2)).await?;
+        let bridged = bridge.over(id, &choice.1.run, reach)?;
         let unasked = unasked_members(&site.segments.pool, &choice, untrusted_end);
         let choice = (choice.0, choice.1.after_its_bridge(), choice.2);
         let partition = Partition::assemble(site, id, choice, checkpoint, &replay, Log::new(&replay, cursor));
@@ -179,7 +189,11 @@ impl Recovery {
                 }
                 Some(lone) => partition.keep_in_place(lone),
             };
-            partition.authority.counted(rank).await
+            // C80: no write rests on a root whose run has ended, so reads need no second host.
+            match cursor {
+                Some(_) => partition.authority.made_safe(rank).await,
+                None => partition.authority.counted(rank).await,
+            }
         };
         match timeout(PATIENCE, first_root).await.ok_or(Error::TimedOut("its seats to take a new root"))? {
             Err(Error::InDoubt) => Err(Error::Deposed),
@@ -213,7 +227,10 @@ impl Recovery {
             None => Recovery::begin(segments, id, root).await?,
         };
         let settled = match root.run.end {
-            Some(_) => Settled { replay: ended, cursor: None, lone: None, untrusted_end: None },
+            Some(_) => {
+                let reach = Reach::new(&root.run, &ended, &[]);
+                Settled { replay: ended, cursor: None, lone: None, untrusted_end: None, reach }
+            }
             None => settle(segments, id, bid.epoch, &root.run, (&ended, walks)).await?,
         };
         Ok((checkpoint, settled))

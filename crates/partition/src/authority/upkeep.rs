@@ -35,7 +35,7 @@ impl Authority {
         });
     }
 
-    async fn tend(&self, name: SeatName) {
+    async fn tend(self: &Rc<Self>, name: SeatName) {
         loop {
             if name.is_lost(self.pool()) {
                 self.record(name, None);
@@ -59,7 +59,7 @@ impl Authority {
     }
 
     /// Returns when the seat is up to date, or cannot be until something else changes.
-    async fn bring_up_to_date(&self, name: SeatName, lease: &Rc<Lease>) -> Result<(), PoolError> {
+    async fn bring_up_to_date(self: &Rc<Self>, name: SeatName, lease: &Rc<Lease>) -> Result<(), PoolError> {
         let (pool, promise) = (self.pool(), Promise { bid: self.bid, lease: Some(lease.id()) });
         let mut known = self.held(name).map(|held| held.sighting).filter(|known| known.boot == lease.boot());
         loop {

@@ -265,7 +265,7 @@ pub(crate) async fn recover<T>(
         };
         // The owner may have freed what was being read.
         let earlier = std::mem::replace(&mut root, read_root(&segments.pool, id).await?.0);
-        if root.has_checkpoint_of(&earlier) {
+        if root.has_segments_of(&earlier) {
             return Err(failure);
         }
     }

@@ -120,7 +120,7 @@ impl Partition {
             }
         });
         if !hooks::sabotaged("C11.sent") {
-            self.authority.counted(rank).await?;
+            self.authority.made_safe(rank).await?;
         }
 
         let checkpoint = Checkpoint::new(self.id, manifest, manifest_parts, packed.page_bytes);
@@ -144,7 +144,7 @@ impl Partition {
         self.segments().bad_copies.forget(self.id, &dead);
         self.forget_folded_copies(&snapshot.checkpoint);
         assert!(
-            self.authority.counts(rank) || hooks::sabotaged("C11.sent"),
+            self.authority.is_safe(rank) || hooks::sabotaged("C11.sent"),
             "C11: nothing is freed until a root that does without it counts"
         );
         let is_in_log =

@@ -1,5 +1,6 @@
 //! A partition's root: all that a new owner needs to find its data. Its seats keep it.
 
+use tenure_host::hooks;
 use tenure_pool::{Level, MemberId, Members, OLDEST_LEVEL};
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
@@ -239,6 +240,11 @@ impl Root {
 
     pub fn has_checkpoint_of(&self, other: &Root) -> bool {
         (self.manifest, self.replay) == (other.manifest, other.replay)
+    }
+
+    /// C11: if not, what the earlier led to may have been freed. A cut frees the segments that its unsaved batches had linked.
+    pub fn has_segments_of(&self, earlier: &Root) -> bool {
+        self.has_checkpoint_of(earlier) && (self.run == earlier.run || hooks::sabotaged("C84"))
     }
 }
 

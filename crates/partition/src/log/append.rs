@@ -346,7 +346,7 @@ impl Partition {
         (attempt.closed_by, attempt.deadline) = (Some(rank), now() + PATIENCE);
         // C11: an heir may follow links to these until that root counts. S10: the next try may need their room.
         spawn(async move {
-            if authority.counted(rank).await.is_ok() {
+            if authority.made_safe(rank).await.is_ok() {
                 abandoned.into_iter().for_each(Claimed::free);
             }
         });
@@ -375,7 +375,7 @@ impl Partition {
         let Cursor { segment: start, boots, .. } = encoded.pieces[0].at;
         let rank = self.authority.open_run(Run { start, boots, end: None }, encoded.end_in(start.generation));
         if !hooks::sabotaged("C6.unnamed") {
-            self.authority.counted(rank).await?;
+            self.authority.made_safe(rank).await?;
         }
         hooks::probe("cut: two seats named a new run");
         Ok(true)

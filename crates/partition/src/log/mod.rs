@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
-pub(crate) use bridge::{Bridge, bridged_writes, entries_in, lay_over};
+pub(crate) use bridge::{Bridge, Reach, SideLogs, entries_in, find_bridge, lay_over};
 pub use history::{BadCursor, Change, Changed, Changes, ChangesPage, Reading, SavedBatch};
 pub(crate) use history::{History, LogCursor, Readership};
 pub(crate) use lone::LoneBatches;

@@ -17,9 +17,9 @@ use futures_util::stream::FuturesUnordered;
 use tenure_host::hooks;
 use tenure_pool::{Lane, MemberId, PartitionId};
 
-use super::LoneBatches;
 use super::overlap::MOST_IN_FLIGHT;
 use super::replay::{Closed, Ending, Replay};
+use super::{LoneBatches, Reach};
 use crate::Error;
 use crate::error::if_readable;
 use crate::format::place::{Location, Place, UNIT};
@@ -54,6 +54,7 @@ pub(crate) struct Settled {
     pub lone: Option<LoneBatches>,
     /// C28: the end of all that is kept, if no trusted copy showed it.
     pub untrusted_end: Option<LogPosition>,
+    pub reach: Reach,
 }
 
 impl Walk {
@@ -343,6 +344,7 @@ pub(crate) async fn settle(
     let is_level = walks.iter().all(|walk| end(walk) == end(&walks[0]));
     let has_marker = walks.iter().any(|walk| walk.marker().is_some());
     let common = walks.iter().map(Walk::batches).min().filter(|_| is_all_read).unwrap_or(0);
+    let reach = Reach::new(run, replay, &walks);
     let source = longest(walks);
     if !has_marker {
         return Err(source.replay.broken_off());
@@ -350,7 +352,13 @@ pub(crate) async fn settle(
     if is_all_trusted && is_level {
         hooks::probe("settle: went on in the same run");
         let cursor = cursor_at(source.replay.position, source.marker().expect("it was re-stamped"), run);
-        return Ok(Settled { replay: source.replay, cursor: Some(cursor), lone: None, untrusted_end: None });
+        return Ok(Settled {
+            replay: source.replay,
+            cursor: Some(cursor),
+            lone: None,
+            untrusted_end: None,
+            reach,
+        });
     }
 
     let (kept, lone) = if is_all_trusted {
@@ -373,5 +381,11 @@ pub(crate) async fn settle(
     replay.cut_at(replay.boundaries.len() - 1);
     let untrusted_end = (restamped == 0).then_some(replay.position);
     replay.cut_at(kept);
-    Ok(Settled { replay, cursor: None, lone: lone.filter(|_| !hooks::sabotaged("C8.again")), untrusted_end })
+    Ok(Settled {
+        replay,
+        cursor: None,
+        lone: lone.filter(|_| !hooks::sabotaged("C8.again")),
+        untrusted_end,
+        reach,
+    })
 }

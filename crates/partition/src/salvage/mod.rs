@@ -80,6 +80,8 @@ async fn persist(site: &Rc<Site>, id: PartitionId, lost: MemberId, claims: &Clai
             }
             // A free that was under way may have landed since the partition was read.
             Err(damage @ Error::Damaged { .. }) => failure = damage,
+            // The room for a bridge may be held by the cycles of other partitions.
+            Err(error) if error == Error::NO_ROOM => failure = error,
             outcome => return outcome,
         }
     }

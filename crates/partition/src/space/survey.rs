@@ -233,7 +233,7 @@ impl Space {
         let State::Claimed { partition, epoch } = header.state else { return false };
         let owned = self.fenced.borrow().get(&partition).and_then(Weak::upgrade);
         // An owner that has lost touch with its seats may be judging by a history that an operator has since undone.
-        owned.filter(|owned| owned.authority.is_settled() && owned.can_confirm()).is_some_and(|owned| {
+        owned.filter(|owned| owned.authority.may_sweep() && owned.can_confirm()).is_some_and(|owned| {
             (epoch <= owned.epoch() || hooks::sabotaged("S8.epoch"))
                 && (!self.unreached.borrow().contains(&header.generation())
                     || hooks::sabotaged("C11.unnamed"))

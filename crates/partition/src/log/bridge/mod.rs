@@ -24,12 +24,12 @@ use futures_util::stream::FuturesUnordered;
 use tenure_host::{Instant, Signal, hooks, now, sleep, spawn, timeout};
 use tenure_pool::{MemberId, Members};
 
-pub(crate) use self::finding::{bridged_writes, entries_in, lay_over};
+pub(crate) use self::finding::{Reach, SideLogs, entries_in, find_bridge, lay_over};
 use self::side_log::SideLog;
 use super::append::{PATIENCE, Saved, purpose_of};
 use super::history::{is_stamp, merge};
 use super::{Write, newest_of_each_key};
-use crate::format::side_log::{OVERHEAD_BYTES, record_length};
+use crate::format::side_log::{Milestone, OVERHEAD_BYTES, record_length};
 use crate::space::{Claimed, Purpose};
 use crate::{Error, Partition, Site};
 
@@ -54,6 +54,8 @@ pub(crate) struct Bridge {
     /// Those of the open bridge, and their records' bytes.
     posted: RefCell<Vec<Batch>>,
     bytes: Cell<usize>,
+    /// C82: where the log stood when it opened.
+    footing: Cell<Milestone>,
     /// This many had left for the log, or were about to, when it opened.
     sent: Cell<usize>,
     shown: Cell<usize>,
@@ -66,6 +68,8 @@ pub(crate) struct Bridge {
     retired: RefCell<Vec<Claimed>>,
     /// This owner has appended, and so will most likely do so again.
     is_wanted: Cell<bool>,
+    /// The last request of a repair's to read every copy, for which they were given up.
+    renewed_for: Cell<Option<u64>>,
     changed: Signal,
 }
 
@@ -247,6 +251,8 @@ impl Partition {
             hooks::probe("bridge: one was opened");
             // They will be acknowledged before the log takes their outcomes, and their caller then reuses its memory.
             self.log.borrow_mut().overlap.sent.iter_mut().for_each(|sent| sent.writes = Rc::default());
+            let log = self.log.borrow();
+            self.bridge.footing.set(Milestone { slot: log.chain.open_slot(), offset: log.end.offset });
             self.bridge.sent.set(self.bridge.unshown());
             self.bridge.retired.take();
             self.authority.open_bridge();

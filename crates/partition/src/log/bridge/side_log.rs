@@ -102,16 +102,24 @@ impl Partition {
     pub(crate) fn tend_side_logs(self: &Rc<Self>) {
         let (bridge, authority) = (&self.bridge, &self.authority);
         bridge.is_wanted.update(|is_wanted| is_wanted || self.index.borrow().tail.len() > 0);
-        if !bridge.is_wanted.get() || !authority.has_bridges() || !authority.is_past_bridge() {
+        if !bridge.is_wanted.get() || !authority.is_past_bridge() {
             return;
         }
         let (side_logs, seats) = (&mut *bridge.side_logs.borrow_mut(), authority.root().seats);
         bridge.retired.take();
-        let may_stay = |it: &SideLog| seats.contains(it.seat) && self.can_keep_side_log(it.seat.member);
+        // C83: they have nothing that counts now, so a repair replaces them rather than look for damage.
+        let request = self.segments().pool.is_repair_wanted().then(|| self.segments().pool.reading_request());
+        let is_due = request.is_some() && bridge.renewed_for.replace(request) != request;
+        let may_stay = |it: &SideLog| {
+            authority.has_bridges()
+                && (!is_due || hooks::sabotaged("C83.repair"))
+                && seats.contains(it.seat)
+                && self.can_keep_side_log(it.seat.member)
+        };
         for given_up in side_logs.extract_if(.., |it| !it.is_busy.get() && !may_stay(it)) {
             authority.forget_side_log(given_up.seat);
         }
-        for seat in seats.iter() {
+        for seat in seats.iter().filter(|_| authority.has_bridges()) {
             let known = side_logs.iter().find(|it| it.seat == seat).cloned();
             let has_room = |end: Cursor| {
                 end.offset <= self.segments().geometry.segment_bytes / 2
@@ -204,7 +212,8 @@ impl Partition {
     /// With the outcome of the posted batches from this one on. `None` if it does not fit.
     fn entry(&self, at: Cursor, from: usize) -> Option<Entry> {
         let posted = self.bridge.posted.borrow();
-        let label = Label { bridge: self.authority.root().bridge, batches: posted.len() as u32 };
+        let (bridge, footing) = (self.authority.root().bridge, Some(self.bridge.footing.get()));
+        let label = Label { bridge, batches: posted.len() as u32, footing };
         let writes = merge(&self.segments().geometry, posted[from..].iter().flat_map(|batch| &batch[..]));
         let mut bytes = side_log::encode(label, &writes, |distance| {
             Place::new(self.id, at.segment, at.offset + distance)

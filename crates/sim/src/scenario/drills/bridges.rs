@@ -1,13 +1,14 @@
 //! C61 to C66: one member stalls, writes are acknowledged without it, and the partition changes hands at any moment of that.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join;
+use futures_util::future::{Either, join, select};
 use tenure_host::sleep;
-use tenure_partition::{Error, accept_loss, check};
-use tenure_pool::{Lane, MemberId};
+use tenure_partition::{Error, accept_loss, check, repair};
+use tenure_pool::{Lane, MemberId, Pool};
 use tenure_store::Access;
 
 use super::actor::Outcome;
@@ -23,7 +24,7 @@ use crate::world::Death;
 
 const ROUNDS: usize = 10;
 /// An owner has claimed its side logs this long after its first write.
-const READY: Duration = Duration::from_millis(250);
+pub const READY: Duration = Duration::from_millis(250);
 /// In a seat.
 const SIDE_LOG_AT: u64 = 308;
 /// In a segment.
@@ -117,14 +118,15 @@ pub async fn leave_one_open(cluster: &Rc<Cluster>) -> Outcome {
     owner.put(KEY, b"new").await?;
     owner.kill();
     let rotten = dice.pick(&[&[][..], &[0], &[2], &[0, 2]]);
-    for member in rotten.iter().map(|&member| MemberId(member)) {
-        let link = pool.link(member, Lane::Request).await?;
-        let word = link.read(pool.seat_address(member, 0) + SIDE_LOG_AT, 4).await?;
-        let address =
-            pool.segment_address(member, u32::from_le_bytes(word[..].try_into()?) - 1) + FIRST_KIND_AT;
-        link.write(address, 1, Bytes::from_static(b"?")).await?;
+    for &member in rotten {
+        rot_side_log(&pool, MemberId(member)).await?;
     }
-    let is_lost = rotten.len() == 2;
+    let (is_lost, report) = (rotten.len() == 2, check(&pool).await?);
+    if !is_lost && (report.single_copy_bytes == 0) != rotten.is_empty() {
+        return Err(
+            format!("with rot on {rotten:?}, a check miscounted the write's copies: {report:?}").into()
+        );
+    }
     if is_lost {
         let heir = Puppet::start(cluster).await?;
         let taken = heir.order(async |stage| stage.actor.site.take_over(0, u32::MAX).await.map(drop)).await;
@@ -138,5 +140,70 @@ pub async fn leave_one_open(cluster: &Rc<Cluster>) -> Outcome {
     match value_for_an_heir(cluster).await? {
         Some(value) if value == b"new"[..] || is_lost && value == b"old"[..] => Ok(()),
         value => Err(format!("the key is {value:?}").into()),
+    }
+}
+
+async fn rot_side_log(pool: &Pool, member: MemberId) -> Outcome {
+    let link = pool.link(member, Lane::Request).await?;
+    let word = link.read(pool.seat_address(member, 0) + SIDE_LOG_AT, 4).await?;
+    let address = pool.segment_address(member, u32::from_le_bytes(word[..].try_into()?) - 1) + FIRST_KIND_AT;
+    link.write(address, 1, Bytes::from_static(b"?")).await?;
+    Ok(())
+}
+
+/// C83: the owner would go on acknowledging entries behind the rot, where no heir could read them.
+pub async fn repair_a_side_log(cluster: &Rc<Cluster>) -> Outcome {
+    let (pool, owner) = (cluster.open_pool().await?, Puppet::owner(cluster).await?);
+    owner.tend().await?;
+    sleep(READY).await;
+    let member = MemberId(cluster.world.dice.below(3) as u16);
+    rot_side_log(&pool, member).await?;
+    if !check(&pool).await?.bad_copies.contains_key(&member.0) {
+        return Err("a damaged side log went unnoticed".into());
+    }
+    let tend = async {
+        while owner.tend().await.is_ok() {
+            _ = owner.order(async |stage| stage.partition()?.check_copies().await).await;
+            sleep(READY / 2).await;
+        }
+    };
+    let Either::Left((repaired, _)) = select(pin!(repair(&pool, &|_| ())), pin!(tend)).await else {
+        return Err("the owner stopped".into());
+    };
+    repaired?;
+    match check(&pool).await? {
+        report if report.is_sound(2) => Ok(()),
+        report => Err(format!("a repair left damage: {report:?}").into()),
+    }
+}
+
+/// C82: the bridge has the last write, and neither copy of the log has the one before. One may be gone altogether.
+pub async fn leave_one_over_a_gap(cluster: &Rc<Cluster>) -> Outcome {
+    let (dice, nodes, owner) = (&cluster.world.dice, cluster.memory_nodes(), Puppet::owner(cluster).await?);
+    owner.put(KEY, b"old").await?;
+    owner.tend().await?;
+    sleep(READY).await;
+    let mut disks = [0, 1].map(|at| nodes[at].drive.platters.borrow().clone());
+    owner.put(KEY + 1, dice.pick(&[&b"lost"[..], &[7; SEGMENT_BYTES as usize]])).await?;
+    sleep(READY).await;
+    owner.cut_from(&[1]);
+    owner.put(KEY, b"new").await?;
+    owner.kill();
+    let empty = dice.one_in(2).then(|| dice.below(2));
+    empty.into_iter().for_each(|at| disks[at] = cluster.blank_platters());
+    nodes.iter().zip(disks).for_each(|(node, disk)| cluster.replace_disk(node, disk));
+    sleep(Duration::from_secs(2)).await;
+    let pool = cluster.open_pool().await?;
+    if let Some(at) = empty {
+        _ = tenure_partition::declare_lost(&pool, MemberId(at as u16), None).await;
+    } else if check(&pool).await?.damaged_members.len() < 2 {
+        return Err("a log that ends before its bridge went unnoticed".into());
+    }
+    for member in empty.into_iter().chain([0, 1]) {
+        cluster.run_accept_loss(MemberId(member as u16)).await?;
+    }
+    match value_for_an_heir(cluster).await? {
+        Some(value) if value == b"old"[..] => Ok(()),
+        value => Err(format!("the key is {value:?}, which it never was beside the other keys").into()),
     }
 }

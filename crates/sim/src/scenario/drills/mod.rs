@@ -7,8 +7,10 @@ mod bridges;
 mod briefings;
 mod bursts;
 mod careless;
+mod checks;
 mod clocks;
 mod clones;
+mod deposits;
 mod doubts;
 mod feeds;
 mod folds;
@@ -269,6 +271,14 @@ pub enum Drill {
     Bridges,
     /// A drill: an owner dies with a write only in side logs, which rot or meet `accept-loss`
     LeftBridge,
+    /// A drill: both copies of a log go back to before its open bridge
+    BridgeOverAGap,
+    /// A drill: a side log rots beside its owner, and is checked and repaired
+    RottenSideLog,
+    /// A drill: a member stalls under writes, and then one zone of two is lost for good
+    LostZone,
+    /// A drill: an owner cuts its log while a check reads it
+    CheckedCut,
     /// A drill: memory nodes stop for 20 ms in every 100, together, alone and in turn
     Stalls,
     /// A drill: nodes stutter, all together and then alone, and only one that does so alone may be avoided
@@ -324,6 +334,7 @@ impl Drill {
             EarlierHeir | HalfABatch => Some(2),
             History | LateReader => None,
             RepeatingHeir => Some(2),
+            BridgeOverAGap | RottenSideLog | LostZone | CheckedCut => Some(2),
             Overlaps | Bridges | LeftBridge | Stalls | GatewaysSearch => Some(2),
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove | Clones | PlainCopy | MixedCopies => Some(2),
             OutdatedCopy => Some(2),
@@ -383,6 +394,8 @@ impl Drill {
         match self {
             Drill::SlowNodes => slow_nodes::apply(setup),
             Drill::Bridges | Drill::LeftBridge => bridges::apply(setup),
+            Drill::BridgeOverAGap | Drill::RottenSideLog | Drill::CheckedCut => bridges::apply(setup),
+            Drill::LostZone => deposits::apply(setup),
             Drill::Briefings => briefings::apply(setup),
             Drill::Stalls => stalls::apply(setup),
             Drill::SlowCallers => sharing::apply(setup),
@@ -511,6 +524,10 @@ impl Drill {
             Drill::Briefings => told(briefings::brief_at_any_moment(cluster).await),
             Drill::HalfABatch => told(runs::half_a_batch(cluster).await),
             Drill::LeftBridge => told(bridges::leave_one_open(cluster).await),
+            Drill::BridgeOverAGap => told(bridges::leave_one_over_a_gap(cluster).await),
+            Drill::RottenSideLog => told(bridges::repair_a_side_log(cluster).await),
+            Drill::LostZone => told(deposits::lose_a_zone(cluster).await),
+            Drill::CheckedCut => told(checks::check_beside_a_cut(cluster).await),
             Drill::Stalls => stalls::write_through_stalls(cluster).await,
             Drill::Repeats => repeats::send_again(cluster).await,
             Drill::GivenUpWrites => forwarding::give_up_and_write_again(cluster).await,
