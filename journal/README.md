@@ -125,6 +125,7 @@ Read these first, in order.
 | [receivers-set-the-pace](receivers-set-the-pace.md) | Who starts a move, and stopping for one commit |
 | [evening-events](evening-events.md) | What makes the evening late |
 | [stalled-members](stalled-members.md) | Acknowledging a late write from any two seats |
+| [two-seats-on-one-machine](two-seats-on-one-machine.md) | Keeping a root where the loss of one machine of two leaves it |
 | [rehearsal](rehearsal.md) | A run at a quarter of the size, and beside Valkey |
 | [second-run-at-full-size](second-run-at-full-size.md) | The evening at full size, with two threads on each server |
 | [briefings](briefings.md) | What a move and a takeover read |

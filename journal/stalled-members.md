@@ -100,7 +100,7 @@ Two smaller changes came with it. Neither has been timed by itself.
 - Nothing has run on separate machines, where the network stalls far more often than the disks do.
 - In the simulator only the model catches the sabotage of C64: a seat would have to restart and be trusted again within one bridge.
 - An heir that finds a bridge needs a segment, from the reserve if need be. If even that is spent, the takeover fails and is tried again. Bridges open only while there is room.
-- `accept-loss` drops an open bridge if the seats that are left cannot say whether it had closed.
+- `accept-loss` drops an open bridge if the seats that are left cannot say whether it had closed. Since C81 that takes the loss of two machines.
 
 ## The models
 

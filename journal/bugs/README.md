@@ -250,6 +250,10 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B512](B512-wide-script-misses-expired-key.md) | A wide script misses a key that expired while it ran |
 | [B513](B513-node-redis-hears-twice.md) | After a join, node-redis hears sharded messages twice |
 | [B904](B904-abandoned-watch-stands-in.md) | An abandoned watch stood in for one at another node |
+| [B903](B903-lost-machine-takes-writes.md) | One machine of two was lost, and took writes that the other had |
+| [B920](B920-bridge-rests-on-lost-writes.md) | A bridge was laid over a log that had lost earlier writes |
+| [B931](B931-check-calls-a-cut-damage.md) | `check` called a sound pool damaged |
+| [B932](B932-check-ignores-side-logs.md) | `check` did not count the copies of bridged writes |
 | [B921](B921-message-passes-open-write.md) | A message passed a write that got `UNKNOWN` |
 | [B922](B922-slow-relay-repeats-messages.md) | A slow relay repeated sharded messages |
 | [B923, B924](B923-scans-find-nothing.md) | A scan for one tag, or by a nameless ioredis, found no keys |
