@@ -18,7 +18,7 @@ use tenure_host::hooks;
 use crate::bucket::Bucket;
 use crate::format::{Extent, Identity, Pack, append, decode, encode};
 use crate::pack::{Draft, compress};
-use crate::{Commit, Place, Sealed, Second};
+use crate::{Commit, Missing, Place, Sealed, Second};
 
 const IDENTITY: &str = "tenure-archive";
 const COMMITS: &str = "commits";
@@ -135,6 +135,16 @@ impl Archive {
         Ok(found)
     }
 
+    /// The commit and id of each pack in the folder that has this commit's.
+    pub(crate) fn packs_beside(&self, commit: u64) -> Result<impl Iterator<Item = (u64, u64)>> {
+        let name = name_of(PACKS, commit);
+        let (folder, _) = name.rsplit_once('/').expect("it has levels");
+        let packs = self.numbered(folder, commit - commit % LEVELS[1], &LEVELS[2..])?.into_iter();
+        Ok(packs.filter_map(|(number, name)| {
+            Some((number, u64::from_str_radix(name.rsplit_once('-')?.1, 16).ok()?))
+        }))
+    }
+
     pub fn find_commit(&self, number: u64) -> Result<Option<Commit>> {
         let name = name_of(COMMITS, number);
         let check = |bytes: Bytes| {
@@ -146,9 +156,7 @@ impl Archive {
     }
 
     pub fn commit(&self, number: u64) -> Result<Commit> {
-        self.find_commit(number)?
-            .context("it is missing")
-            .with_context(|| self.unusable(&name_of(COMMITS, number)))
+        self.find_commit(number)?.context(Missing).with_context(|| self.unusable(&name_of(COMMITS, number)))
     }
 
     /// H32. `previous` is the checksum that commit `number` names, and `found` that of the one before it.
@@ -174,7 +182,7 @@ impl Archive {
     ) -> Result<T> {
         let name = name_of_pack(commit, id);
         let bytes = self.bucket.read(&name, range)?;
-        bytes.context("it is missing").and_then(|bytes| read(&bytes)).with_context(|| self.unusable(&name))
+        bytes.context(Missing).and_then(|bytes| read(&bytes)).with_context(|| self.unusable(&name))
     }
 
     pub(crate) fn read_extent(&self, pack: (u64, u64), extent: Extent) -> Result<Vec<u8>> {
@@ -183,12 +191,12 @@ impl Archive {
 
     /// Every partition's, as of that commit.
     pub fn places(&self, last: Option<&Commit>) -> Result<Vec<Place>> {
-        self.places_in(last.iter().flat_map(|last| last.whole_at..=last.number).collect())
+        self.places_in(last.map(|last| last.numbers_from(last.whole_at)).unwrap_or_default())
     }
 
     /// The same from no commit that its bases do not need. Each partition's place changed when its base was finished.
     pub(crate) fn kept_places(&self, last: &Commit) -> Result<Vec<Place>> {
-        self.places_in((last.whole_at.max(last.replay_from)..=last.number).collect())
+        self.places_in(last.numbers_from(last.whole_at.max(last.replay_from)))
     }
 
     fn places_in(&self, numbers: Vec<u64>) -> Result<Vec<Place>> {
@@ -216,11 +224,14 @@ impl Archive {
     pub fn start_for(&self, newest: &Commit, second: Second) -> Result<u64> {
         let (mut start, mut unknown) = (newest.first, newest.first..newest.number + 1);
         while !unknown.is_empty() {
-            let middle = self.commit(unknown.start.midpoint(unknown.end))?;
-            if middle.newest_base <= second {
-                (start, unknown.start) = (start.max(middle.replay_from), middle.number + 1);
-            } else {
-                unknown.end = middle.number;
+            let middle = unknown.start.midpoint(unknown.end);
+            // H37: the next that is there stands in for one that is not.
+            let mut later = (middle..unknown.end).filter(|&number| !newest.is_void(number));
+            match later.find_map(|number| self.find_commit(number).transpose()).transpose()? {
+                Some(found) if found.newest_base <= second => {
+                    (start, unknown.start) = (start.max(found.replay_from), found.number + 1)
+                }
+                _ => unknown.end = middle,
             }
         }
         Ok(start)

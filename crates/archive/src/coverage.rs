@@ -28,6 +28,10 @@ impl Coverage {
         self.holes.insert(start, (first, last));
     }
 
+    pub(crate) fn add_holes_of(&mut self, other: &Coverage) {
+        other.holes.iter().for_each(|&(first, last)| self.add_hole(first, last));
+    }
+
     /// In order.
     pub fn spans(&self) -> Vec<RangeInclusive<Second>> {
         let ends = self.holes.iter().skip(1).map(|hole| hole.0.previous()).chain([self.until]);

@@ -14,7 +14,7 @@ use tenure_host::hooks;
 use crate::archive::side_by_side;
 use crate::format::Pack;
 use crate::pack::{Origin, walk};
-use crate::{Archive, Commit, Second, Subject};
+use crate::{Archive, Commit, Missing, Second, Subject};
 
 const COMMITS_AT_ONCE: u64 = 32;
 /// Of about 8 MiB each. One commit may have more.
@@ -55,7 +55,7 @@ pub struct Step {
 pub enum Next {
     Step(Box<Step>),
     NotYet,
-    /// H9: what follows is older than the archive keeps.
+    /// H9: what follows is older than the archive keeps. H37: or what has been read is void.
     Expired,
 }
 
@@ -76,6 +76,7 @@ pub struct Follower<'a> {
     /// The newest commit, as of the last listing.
     listed: u64,
     listed_at: Instant,
+    missing: Option<String>,
 }
 
 impl Archive {
@@ -85,7 +86,8 @@ impl Archive {
         // Afterwards, since an archiver that woke from a long pause may have filled a deleted commit's place.
         let newest = self.newest()?.filter(|newest| newest.number >= number);
         let newest = newest.with_context(|| format!("{self} has lost commits that were read from it"))?;
-        if number < newest.first {
+        // H37: whoever stopped just before void commits may have some of their batches.
+        if number < newest.first || newest.is_void(number) || newest.is_void(number + 1) {
             return Ok(None);
         }
         let commit = found?.map_or_else(|| self.commit(number), Ok)?;
@@ -95,14 +97,14 @@ impl Archive {
     /// The last commit before any that has a batch or a gap of this second or a later one.
     pub fn commit_before(&self, newest: &Commit, second: Second) -> Result<u64> {
         newest.coverage.check(second)?;
-        let numbers = Vec::from_iter(self.start_for(newest, second)?..=newest.number);
+        let numbers = newest.numbers_from(self.start_for(newest, second)?);
         for numbers in numbers.chunks(COMMITS_AT_ONCE as usize) {
             let commits = side_by_side(numbers, |&number| self.commit(number))?;
             let is_later = |commit: &&Commit| {
                 commit.last_batch() >= Some(second) || commit.gaps.iter().any(|&(_, after)| after >= second)
             };
             if let Some(first) = commits.iter().find(is_later) {
-                return Ok(first.number.saturating_sub(1));
+                return Ok((0..first.number).rfind(|&number| !newest.is_void(number)).unwrap_or(0));
             }
         }
         Ok(newest.number)
@@ -151,6 +153,7 @@ impl<'a> Follower<'a> {
             read: VecDeque::new(),
             listed: last.number,
             listed_at: Instant::now(),
+            missing: None,
         })
     }
 
@@ -161,7 +164,12 @@ impl<'a> Follower<'a> {
 
     /// Whether the next step is known to exist.
     pub fn has_more(&self) -> bool {
-        !self.read.is_empty() || self.number < self.listed
+        !self.read.is_empty() || self.number < self.listed && self.missing.is_none()
+    }
+
+    /// H37: why the next commit, though it exists, is [not yet](Next::NotYet) given.
+    pub fn missing(&self) -> Option<&str> {
+        self.missing.as_deref()
     }
 
     /// After an error it can be called again.
@@ -175,15 +183,21 @@ impl<'a> Follower<'a> {
     /// False if it has expired.
     fn read_on(&mut self) -> Result<bool> {
         let (archive, next) = (self.archive, self.number + 1);
-        if self.listed_at.elapsed() < LISTING_PERIOD && archive.find_commit(next)?.is_none() {
+        if self.listed_at.elapsed() < LISTING_PERIOD
+            && (self.missing.is_some() || archive.find_commit(next)?.is_none())
+        {
             return Ok(true);
         }
         let newest = archive.newest()?.filter(|newest| newest.number >= self.number);
         let newest = newest.with_context(|| format!("the archive {archive} has been deleted or replaced"))?;
         (self.listed, self.listed_at) = (newest.number, Instant::now());
-        let read = self.fetch(&Vec::from_iter(next..=newest.number.min(self.number + COMMITS_AT_ONCE)));
+        if newest.is_void(self.number) {
+            return Ok(false);
+        }
+        let numbers = (next..=newest.number).filter(|&number| !newest.is_void(number));
+        let read = self.fetch_whole(&Vec::from_iter(numbers.take(COMMITS_AT_ONCE as usize)));
         // H9: only a look after the last read shows that none met a deleted commit, or a stale one in its place.
-        let is_idle = read.as_ref().is_ok_and(Vec::is_empty);
+        let is_idle = read.as_ref().is_ok_and(Vec::is_empty) && self.missing.is_none();
         if !is_idle && archive.newest()?.is_some_and(|newest| newest.first > self.replay_from) {
             return Ok(false);
         }
@@ -192,6 +206,20 @@ impl<'a> Follower<'a> {
             self.take(commit, batches);
         }
         Ok(true)
+    }
+
+    /// As [`Self::fetch`], and only as far as nothing is missing.
+    fn fetch_whole(&mut self, mut numbers: &[u64]) -> Result<Vec<(Commit, Vec<Saved>)>> {
+        self.missing = None;
+        loop {
+            match self.fetch(numbers) {
+                Err(error) if error.is::<Missing>() => {
+                    self.missing = (numbers.len() == 1).then(|| format!("{error:#}"));
+                    numbers = &numbers[..numbers.len() / 2];
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// The first few of these.

@@ -13,7 +13,7 @@ use crate::pack::{Draft, Origin};
 use crate::{Change, Commit, Coverage, Place, Second};
 
 /// An archiver reads at most so many commits to find every place.
-const WHOLE_EVERY: u64 = 64;
+pub(crate) const WHOLE_EVERY: u64 = 64;
 
 pub struct Batch<'a> {
     pub second: Option<Second>,
@@ -74,6 +74,7 @@ pub struct Ledger {
     next: Commit,
     /// As it was last sealed.
     said: Coverage,
+    unstored: u64,
     latest: Latest,
     uptime: Duration,
     /// Something other than a place has changed.
@@ -101,7 +102,30 @@ impl Ledger {
         let second = partitions.iter().map(|it| it.place.floor).max().unwrap_or_default();
         let latest = Latest { second, asked_at: None };
         let (uptime, has_news, batches, portions) = Default::default();
-        Ledger { partitions, said: next.coverage.clone(), next, latest, uptime, has_news, batches, portions }
+        Ledger {
+            partitions,
+            said: next.coverage.clone(),
+            unstored: next.number,
+            next,
+            latest,
+            uptime,
+            has_news,
+            batches,
+            portions,
+        }
+    }
+
+    /// H37: gives up the commits after the last, as far as `newest`. The logs are read again from where they began.
+    pub fn pass_over(&mut self, newest: &Commit) {
+        if self.next.number <= newest.number {
+            let void = &mut self.next.sequel.void;
+            void.push((self.next.number, newest.number));
+            (self.next.number, self.next.first, self.has_news) = (newest.number + 1, newest.first, true);
+            self.next.sequel.leaps.clone_from(&newest.sequel.leaps);
+            self.unstored = self.next.number;
+            self.next.sequel.sweeps = newest.sweeps();
+            self.next.coverage.add_holes_of(&newest.coverage);
+        }
     }
 
     /// To be told before each question and answer. H33: it shows that the cluster's time has leapt.
@@ -264,6 +288,7 @@ impl Ledger {
     pub fn forget(&mut self, oldest: Second, first: u64) {
         self.next.coverage.add_hole(Second(0), oldest.previous());
         self.next.first = self.next.first.max(first + u64::from(hooks::sabotaged("H9")));
+        self.next.sequel.void.retain(|&(_, last)| last >= first);
     }
 
     /// `None` if there is nothing to say. So an archiver that cannot reach its cluster falls silent, and another takes over.
@@ -287,7 +312,9 @@ impl Ledger {
             return None;
         }
         self.said = coverage.clone();
-        let is_whole = self.next.number.is_multiple_of(WHOLE_EVERY) || self.next.whole_at < self.next.first;
+        let is_due =
+            self.next.whole_at / WHOLE_EVERY < self.next.number / WHOLE_EVERY || self.next.number == 0;
+        let is_whole = is_due || self.next.whole_at < self.next.first;
         if is_whole {
             self.next.whole_at = self.next.number;
         }
@@ -306,8 +333,14 @@ impl Ledger {
         Some(Sealed { commit: Commit { coverage, ..mem::replace(&mut self.next, next) }, drafts, places })
     }
 
+    /// The number of its first commit that is not known to be stored.
+    pub fn unstored(&self) -> u64 {
+        self.unstored
+    }
+
     /// Lets the owners free what it holds.
     pub fn note_stored(&mut self, sealed: Sealed) {
+        self.unstored = sealed.commit.number + 1;
         for (number, stored) in sealed.places {
             let partition = &mut self.partitions[usize::from(number)];
             if stored.stretch == partition.place.stretch {

@@ -7,6 +7,7 @@
 //! | `bucket` | Objects under a URL |
 //! | `format`, `pack` | What those hold |
 //! | `archive` | Finding, reading, appending and deleting commits |
+//! | `wholeness` | Where the chain ends if an object is missing |
 //! | `ledger` | What the archiver has been told, as the next commit |
 //! | `dating` | The seconds under which it files that |
 //! | `coverage`, `summary`, `time` | The seconds that can be had back, and how people name one |
@@ -29,6 +30,7 @@ mod summary;
 #[cfg(test)]
 mod tests;
 mod time;
+mod wholeness;
 mod workers;
 
 pub use archive::{Archive, Source};
@@ -43,4 +45,5 @@ pub use search::{Found, Progress, Search, Wanted};
 pub use sorter::Section;
 pub use summary::Summary;
 pub use time::Second;
+pub use wholeness::Missing;
 pub use workers::{run_jobs, run_jobs_on};

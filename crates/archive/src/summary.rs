@@ -31,7 +31,8 @@ impl Summary {
     pub fn read(url: &str, pool: &str) -> Result<Summary> {
         let archive = Archive::open(url)?;
         archive.check_pool(pool)?;
-        Ok(Summary::of(&archive.newest()?.unwrap_or_default()))
+        let whole = archive.newest()?.map(|newest| archive.recent_whole(newest)).transpose()?;
+        Ok(Summary::of(&whole.unwrap_or_default()))
     }
 }
 

@@ -99,8 +99,10 @@ struct Archiver {
 
 impl Archiver {
     fn start(archive: &Archive) -> Archiver {
-        let last = archive.newest().unwrap();
-        let ledger = Ledger::after(last.clone(), archive.places(last.as_ref()).unwrap());
+        let newest = archive.newest().unwrap();
+        let last = newest.clone().map(|newest| archive.recent_whole(newest).unwrap());
+        let mut ledger = Ledger::after(last.clone(), archive.places(last.as_ref()).unwrap());
+        newest.inspect(|newest| ledger.pass_over(newest));
         Archiver { ledger, last, answers: Vec::new(), bases: Vec::new() }
     }
 

@@ -8,7 +8,8 @@
 //! has not applied and never will, is sent again under a new version and number.
 
 use std::hash::{BuildHasher, RandomState};
-use std::time::Instant;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
@@ -19,6 +20,9 @@ use crate::deadlines::time_of;
 
 /// A worker remembers only so many versions, for all jobs together. A job asks for fewer once it has lost most of its own.
 const MOST_KEYS_AT_ONCE: usize = 512;
+/// The cleaner takes a while to free what has been deleted.
+const ROOM_PATIENCE: Duration = Duration::from_secs(30);
+const ROOM_PAUSE: Duration = Duration::from_millis(200);
 /// How 65813d0e refuses `TENURE.BEFORE`, in each of its three commands.
 const UNKNOWN_OPTION: [&[u8]; 3] =
     [b"ERR Unknown option", b"ERR syntax error", b"ERR settings cannot be changed"];
@@ -26,6 +30,11 @@ const UNKNOWN_OPTION: [&[u8]; 3] =
 /// Keeps some keys from being written. It is asked once their versions are fixed, so its answer holds for the write.
 pub(crate) trait Bar: Send + Sync {
     fn bars(&self, cluster: &mut Cluster, keys: &[&Bytes]) -> Result<Vec<bool>>;
+
+    /// Whether a full pool is worth waiting for, since the tool's own writes free space.
+    fn has_made_room(&self) -> bool {
+        false
+    }
 }
 
 /// One job, which has all the answers to a pipeline before it sends the next.
@@ -105,8 +114,15 @@ pub(crate) fn write<'a>(
             arguments.extend(sending.iter().map(String::as_bytes));
             connection.queue(&arguments)
         })?;
+        let awaits_room = cluster.bar.as_ref().is_some_and(|bar| bar.has_made_room())
+            && progressed_at.elapsed() < ROOM_PATIENCE;
+        let mut is_full = false;
         for (index, answer) in sent.into_iter().zip(answers).rev() {
             match answer {
+                Value::Error(text) if awaits_room && text.starts_with(b"OOM") => {
+                    is_full = true;
+                    unwritten.push(index);
+                }
                 Value::Error(text) if text.starts_with(b"CHANGED") => {
                     is_repeat[index] = true;
                     unwritten.push(index);
@@ -114,7 +130,9 @@ pub(crate) fn write<'a>(
                 answer => replies[index] = answer,
             }
         }
-        if 2 * (left - unwritten.len()) < left.min(at_once) {
+        if is_full {
+            sleep(ROOM_PAUSE);
+        } else if 2 * (left - unwritten.len()) < left.min(at_once) {
             at_once = at_once.div_ceil(2);
         }
         if unwritten.len() < left {

@@ -119,6 +119,38 @@ fn a_spliced_chain_is_refused() {
 }
 
 #[test]
+fn an_archive_ends_at_its_last_whole_commit_and_goes_on_from_there() {
+    for tree in ["commits", "packs"] {
+        let folder = folder();
+        let mut scribe = Scribe::begin(folder.path(), &[b"\0k"]);
+        let begun = scribe.archiver.last.clone().unwrap();
+        scribe.tell([1011]);
+        let whole = scribe.archiver.last.clone().unwrap();
+        scribe.write(Some(1011), b"\0k", b"lost");
+        scribe.tell(1012..=1014);
+        let (archive, name) = (&scribe.archive, format!("{:03}", whole.number + 1));
+        let [mut behind, mut ahead] = [(); 2].map(|()| Follower::after(archive, &begun).unwrap());
+        while let Next::Step(_) = ahead.advance().unwrap() {}
+        let is_lost = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with(&name);
+        fs::remove_file(files_in(&folder.path().join(tree)).into_iter().find(is_lost).unwrap()).unwrap();
+
+        assert_eq!(archive.newest_whole().unwrap().as_ref(), Some(&whole));
+        assert!(matches!(behind.advance().unwrap(), Next::Step(step) if step.commit == whole));
+        assert!(
+            matches!(behind.advance().unwrap(), Next::NotYet) && behind.missing().unwrap().contains(&name)
+        );
+
+        let mut next = Scribe::resume(folder.path());
+        next.write(Some(1011), b"\0k", b"again");
+        next.tell(1015..=1016);
+        assert_eq!(next.covered(), [(1001, 1016)]);
+        assert_eq!(next.rewind(1011).unwrap()[&b"\0k"[..]], b"old");
+        assert!(matches!(behind.advance().unwrap(), Next::Step(step) if step.batches.len() == 1));
+        assert!(matches!(ahead.advance().unwrap(), Next::Expired));
+    }
+}
+
+#[test]
 fn an_archive_of_0_5_0_is_continued_and_stays_readable_for_it() {
     let folder = copy_of(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1").as_ref());
     let mut scribe = Scribe::resume(folder.path());

@@ -274,6 +274,32 @@ fn a_relative_time_is_refused_while_its_rewind_is_unfinished() {
     assert_ends(&rewind("history", "0s ago"), 0, "Nothing was written");
 }
 
+/// B969
+#[test]
+fn a_lost_commit_costs_only_the_seconds_that_need_it() {
+    let cluster = Cluster::behind_a_gateway(2);
+    let (keys, mut client) = (numbered("trip", 20), cluster.connect());
+    let archiver = cluster.archiver(&[]);
+    cluster.await_cover(0);
+    set_all(&mut client, &keys, "good");
+    let second = quiet_second();
+    cluster.await_cover(second);
+    let newest = || Archive::open(cluster.history().to_str().unwrap()).unwrap().newest().unwrap().unwrap();
+    let lost = newest().number + 1;
+    set_all(&mut client, &keys, "bad");
+    until("later commits", || (newest().number > lost + 1).then_some(()));
+    drop(archiver);
+    fs::remove_file(cluster.history().join(format!("commits/000/000/{lost:03}"))).unwrap();
+
+    assert_ends(&cluster.rewind(second, "trip:*"), 0, "Rewound 20 keys");
+    assert!(have(&mut client, &keys, "good"));
+    let (later, _archiver) = (quiet_second(), cluster.archiver(&[]));
+    cluster.await_cover(later);
+    set_all(&mut client, &keys, "bad");
+    assert_ends(&cluster.rewind(later, "trip:*"), 0, "Rewound 20 keys");
+    assert!(have(&mut client, &keys, "good"));
+}
+
 pub fn files_in(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()

@@ -20,8 +20,8 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Error, Result, anyhow, ensure};
-use tenure_archive::{Archive, Commit, Ledger};
-use tracing::info;
+use tenure_archive::{Archive, Commit, Ledger, Missing, StoreFailure};
+use tracing::{info, warn};
 
 use self::metrics::Status;
 use crate::cluster::Cluster;
@@ -89,15 +89,25 @@ pub fn run(args: Args) -> Result<()> {
     let archive = Archive::open_to_append(&args.url, &cluster.source()?)?;
     let archiver = Arc::new(Archiver { archive, cluster, args, stop: Stop::listen()?, status });
 
-    let mut patience = FIRST_PATIENCE;
+    let (mut patience, mut has_begun, mut warnings) = (FIRST_PATIENCE, false, Warnings::default());
     while !archiver.is_stopping() {
-        let term = Arc::new(Term::begin(&archiver)?);
+        let term = match Term::begin(&archiver) {
+            // Another archiver may have deleted what was being read.
+            Err(error) if has_begun && (error.is::<StoreFailure>() || error.is::<Missing>()) => {
+                warnings.give(&error);
+                sleep(COMMIT_PERIOD);
+                continue;
+            }
+            term => Arc::new(term?),
+        };
+        has_begun = true;
         let outcome = term.serve();
         term.is_over.store(true, Relaxed);
         lock(&archiver.status).is_active = false;
+        let next = lock(&term.ledger).unstored();
         drop(term);
         outcome?;
-        archiver.stand_by(patience);
+        archiver.stand_by(next, patience);
         patience = MOST_PATIENCE.min(2 * patience);
     }
     Ok(())
@@ -108,15 +118,14 @@ impl Archiver {
         self.stop.is_asked()
     }
 
-    /// Returns once nobody has appended for so long.
-    fn stand_by(&self, patience: Duration) {
+    /// Returns once nobody has appended for so long. `next` is the commit that it did not get to make.
+    fn stand_by(&self, mut next: u64, patience: Duration) {
         let (mut heard_at, mut warnings) = (Instant::now(), Warnings::default());
         while heard_at.elapsed() < patience && !self.is_stopping() {
-            let next = lock(&self.status).last.as_ref().map_or(0, |last| last.number + 1);
             match self.archive.find_commit(next) {
                 Ok(Some(commit)) => {
                     lock(&self.status).last = Some(commit);
-                    heard_at = Instant::now();
+                    (next, heard_at) = (next + 1, Instant::now());
                     continue;
                 }
                 Ok(None) => {}
@@ -143,12 +152,17 @@ impl Archiver {
 
 impl Term {
     fn begin(archiver: &Arc<Archiver>) -> Result<Term> {
-        let last = archiver.archive.newest()?;
+        let newest = archiver.archive.newest()?;
+        let last = newest.clone().map(|newest| archiver.archive.recent_whole(newest)).transpose()?;
         let places = archiver.archive.places(last.as_ref())?;
         let kept = last.as_ref().map(|last| Duration::from_secs(last.keep_seconds));
         let keep = archiver.args.keep.or(kept).unwrap_or(USUAL_KEEP);
         let due = Mutex::new(vec![Instant::now(); places.len()]);
         let mut ledger = Ledger::after(last.clone(), places);
+        if let Some((newest, last)) = newest.zip(last.as_ref()).filter(|(newest, last)| newest != *last) {
+            warn!("an object is missing, so commits {} to {} are given up", last.number + 1, newest.number);
+            ledger.pass_over(&newest);
+        }
         ledger.set_keep(keep.as_secs());
         info!(keep = %humantime::format_duration(keep), "archiving to {}", archiver.archive);
         *lock(&archiver.status) = Status { last, is_active: true, bases_lacking: ledger.bases_lacking() };

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
-use tenure_archive::{Archive, Commit, Search, Second, Value, run_jobs};
+use tenure_archive::{Archive, Commit, Missing, Search, Second, Value, run_jobs};
 use tenure_commands::Database;
 
 use self::plan::{ABSENT, Plan};
@@ -27,7 +27,7 @@ use crate::follow::lock;
 use crate::log_page::first_slot;
 use crate::options::Options;
 use crate::pace::Pace;
-use crate::record::{Omission, Record};
+use crate::record::Record;
 use crate::selection::{Selection, parse_database};
 use crate::snapshot;
 
@@ -90,24 +90,39 @@ pub fn run(args: Args) -> Result<()> {
         }
         return Err(uncovered);
     }
-    let matches = |key: &[u8]| selection.has(key);
-    let mut search = Search::new(&archive, &newest, second, &matches, jobs, &progress)?;
-    let places = archive.places(Some(&newest))?;
-    if is_after_loss {
-        eprintln!(
-            "The cluster has accepted a loss, or its pool was renamed. Keys that are missing come back, and what was written \
-             from {} on is kept",
-            newest.coverage.until
-        );
-        search.choose_bases(&newest, &places)?;
-        search.follow_loss();
-        show_present_keys(&cluster, &search, archive.partitions(), &args.options)?;
-    } else {
-        watch.complete(&cluster, &places, second, &mut search, jobs)?;
-        search.choose_bases(&newest, &places)?;
-        name_keys_after_gaps(&cluster, &search, archive.partitions(), jobs)?;
-    }
-    let plan = Plan::make(search, &watch, time_of(&mut cluster)? as u64, args.dry_run)?;
+    let plan_at = |end: &Commit, cluster: &mut Cluster| {
+        let matches = |key: &[u8]| selection.has(key);
+        let mut search = Search::new(&archive, end, second, &matches, jobs, &progress)?;
+        let places = archive.places(Some(end))?;
+        if is_after_loss {
+            eprintln!(
+                "The cluster has accepted a loss, or its pool was renamed. Keys that are missing come back, and what was \
+                 written from {} on is kept",
+                end.coverage.until
+            );
+            search.choose_bases(end, &places)?;
+            search.follow_loss();
+            show_present_keys(cluster, &search, archive.partitions(), &args.options)?;
+        } else {
+            watch.complete(cluster, &places, second, &mut search, jobs)?;
+            search.choose_bases(end, &places)?;
+            name_keys_after_gaps(cluster, &search, archive.partitions(), jobs)?;
+        }
+        Plan::make(search, &watch, time_of(cluster)? as u64, args.dry_run)
+    };
+    let plan = match plan_at(&newest, &mut cluster) {
+        // H37: the logs, or else H10, stand in for the commits from that object on.
+        Err(error) if error.is::<Missing>() => {
+            let first = archive.start_for(&newest, second)?;
+            let whole = archive.last_whole(newest.clone(), |end| first.min(end.first_with_places()));
+            let Some(end) = whole.ok().filter(|end| end.coverage.check(second).is_ok()) else {
+                return Err(error);
+            };
+            eprintln!("Going by the archive as it was at {}: {error:#}", end.coverage.until);
+            plan_at(&end, &mut cluster)?
+        }
+        plan => plan?,
+    };
     describe(&plan, second);
     if args.dry_run {
         eprintln!("Nothing was written. To do it, give --to {second}");
@@ -235,25 +250,37 @@ fn apply(
     let (loader, done) = (Loader::new(Pace::unseen(options.rate), Existing::Replaced), AtomicU64::new(0));
     let (began, all) = (Instant::now(), plan.restored + plan.deleted);
     cluster.bar = Some(watch.clone());
-    run_jobs(options.jobs, &cluster, plan.partitions.iter().map(Ok), |cluster, &partition| {
-        for records in plan.read(partition)? {
-            let (absent, present): (Vec<Record>, _) =
-                records?.into_iter().partition(|record| record.kind == ABSENT);
-            let keys = Vec::from_iter(absent.iter().chain(&present).map(|record| record.key.clone()));
-            delete(cluster, &keys[..absent.len()])?;
-            loader.pace.record(&absent);
-            let mut left: Vec<Omission> = watch.take_left(partition, true);
-            left.extend(loader.load(cluster, present)?);
-            left.extend(watch.take_left(partition, false));
-            loader.omit(left)?;
-            progress("Writing", done.fetch_add(keys.len() as u64, Relaxed) + keys.len() as u64, all);
-            watch.forget(partition, keys);
-        }
-        watch.close(partition);
-        Ok(())
-    })
-    .and_then(|()| cluster.confirm())
-    .with_context(|| format!("the rewind is incomplete, and must be run again with --to {second}"))?;
+    let write_all = |deletes: bool| {
+        let partitions =
+            plan.partitions.iter().filter(|&partition| !deletes || plan.with_deletes.contains(partition));
+        run_jobs(options.jobs, &cluster, partitions.map(Ok), |cluster, &partition| {
+            for records in plan.read(partition)? {
+                let records =
+                    Vec::from_iter(records?.into_iter().filter(|it| (it.kind == ABSENT) == deletes));
+                let (keys, mut left) = (Vec::from_iter(records.iter().map(|it| it.key.clone())), Vec::new());
+                if deletes {
+                    delete(cluster, &keys)?;
+                    loader.pace.record(&records);
+                } else {
+                    left = loader.load(cluster, records)?;
+                }
+                left.extend(watch.take_left(partition, deletes));
+                loader.omit(left)?;
+                progress("Writing", done.fetch_add(keys.len() as u64, Relaxed) + keys.len() as u64, all);
+                watch.forget(partition, keys);
+            }
+            if !deletes {
+                watch.close(partition);
+            }
+            Ok(())
+        })
+    };
+    // The deletes come first, since a bad deploy may have filled the pool.
+    [true, false]
+        .into_iter()
+        .try_for_each(write_all)
+        .and_then(|()| cluster.confirm())
+        .with_context(|| format!("the rewind is incomplete, and must be run again with --to {second}"))?;
     let advice =
         || format!("every other key was rewound; stop their writers, and run it again with --to {second}");
     loader.finish().with_context(advice)?;

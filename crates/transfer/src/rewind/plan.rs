@@ -1,6 +1,6 @@
 //! All that a rewind will write, in a temporary file: for each partition, a backup of its keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::env;
 use std::fs::File;
 use std::io::{BufReader, BufWriter, ErrorKind, Seek, Stdout, Write, stdout};
@@ -27,6 +27,7 @@ const BATCH_BYTES: usize = 128 << 10;
 pub(super) struct Plan {
     /// Those that have keys to write, in an order that spreads them over the nodes.
     pub partitions: Vec<u16>,
+    pub with_deletes: BTreeSet<u16>,
     pub restored: u64,
     pub deleted: u64,
     /// They were there then, and their deadlines have passed since.
@@ -44,6 +45,7 @@ impl Plan {
         let file = Arc::new(tempfile::tempfile().with_context(spill::no_room)?);
         let plan = Plan {
             partitions: Vec::new(),
+            with_deletes: BTreeSet::new(),
             restored: 0,
             deleted: 0,
             expired: 0,
@@ -123,6 +125,7 @@ impl Maker<'_> {
         }
         let Some(value) = alive else {
             self.plan.deleted += 1;
+            self.plan.with_deletes.insert(partition);
             return self.add(Record { key, kind: ABSENT, deadline_ms: 0, value: Bytes::new() });
         };
         self.plan.restored += 1;

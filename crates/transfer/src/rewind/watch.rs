@@ -233,6 +233,10 @@ impl Watch {
 }
 
 impl Bar for Watch {
+    fn has_made_room(&self) -> bool {
+        true
+    }
+
     /// The keys are of one partition.
     fn bars(&self, cluster: &mut Cluster, keys: &[&Bytes]) -> Result<Vec<bool>> {
         if !keys.iter().any(|key| is_data(key)) {
