@@ -70,6 +70,10 @@ impl Burst {
         self.writes.update(|writes| Some((writes.map_or(ticket, |(first, _)| first), ticket)));
     }
 
+    pub fn has_write(&self) -> bool {
+        self.writes.get().is_some()
+    }
+
     pub fn has_write_before(&self, ticket: Ticket) -> bool {
         self.writes.get().is_some_and(|(first, _)| first < ticket)
     }

@@ -30,6 +30,8 @@ const SHORT_PIECE_BYTES: usize = 256;
 const AMPLE_WRITE_BYTES: usize = 64 << 10;
 /// A write copies replies out of the arena until it has copied this much, and leaves the rest to the next.
 const COPIED_BYTES_PER_WRITE: usize = 256 << 10;
+/// Only a reply that is longer is worth [dropping](Output::drop_long_replies).
+const DROPPED_BYTES: usize = 1 << 10;
 
 /// The place of one reply in its connection's order.
 pub type Ticket = u64;
@@ -91,6 +93,8 @@ pub struct Output {
     estimate_bytes: usize,
     /// Replies before this ticket have been copied out of the arena.
     copied_until: Ticket,
+    /// Replies before this ticket cannot be dropped: they have been sent in part, or may be messages.
+    kept_until: Ticket,
     socket_is_full: bool,
     sent_bytes: u64,
     /// It has replies of a batch that is still being given out.
@@ -110,6 +114,7 @@ impl Default for Output {
             request_bytes: 0,
             estimate_bytes: FIRST_ESTIMATE_BYTES,
             copied_until: 0,
+            kept_until: 0,
             socket_is_full: false,
             sent_bytes: 0,
             awaits_charge: false,
@@ -258,6 +263,25 @@ impl Output {
         }
     }
 
+    /// For a subscriber, which would take an error in a message's place for the reply to some request.
+    pub fn keep_all_replies(&mut self) {
+        self.kept_until = Ticket::MAX;
+    }
+
+    /// Puts a short `error` in the place of each long reply, so that the others can still be sent.
+    pub fn drop_long_replies(&mut self, error: &Bytes) {
+        for (ticket, place) in (self.first..).zip(&mut self.places) {
+            if let Place::Ready(reply) = place
+                && reply.len() > DROPPED_BYTES
+                && ticket >= self.kept_until
+            {
+                let freed = std::mem::replace(reply, Encoded::Whole(error.clone())).len() - error.len();
+                self.bytes -= freed;
+                self.ready_bytes -= if ticket < self.ready_until { freed } else { 0 };
+            }
+        }
+    }
+
     pub fn end_burst(&mut self) {
         self.burst_ends.push_back(self.next_ticket());
     }
@@ -337,6 +361,7 @@ impl Output {
         self.ready_bytes -= count;
         while let Some(Place::Ready(reply)) = self.places.front_mut() {
             if count < reply.len() {
+                self.kept_until = self.kept_until.max(self.first + u64::from(count > 0));
                 return reply.advance(count);
             }
             count -= reply.len();
@@ -449,5 +474,17 @@ mod tests {
         let mut output = Output::default();
         let [first, _] = burst(&mut output);
         assert!(output.fill(first, reply(AMPLE_WRITE_BYTES)) && !output.has_only_part_of_a_burst());
+    }
+
+    #[test]
+    fn only_long_replies_are_dropped_that_have_not_begun() {
+        let (mut output, error) = (Output::default(), Bytes::from_static(b"-error\r\n"));
+        let [begun, long, short, _, early] = burst(&mut output);
+        [begun, long, early].into_iter().for_each(|ticket| _ = output.fill(ticket, reply(5000)));
+        output.fill(short, reply(5));
+        output.discard(1000);
+        output.drop_long_replies(&error);
+        assert_eq!(output.ready_bytes(), 4000 + error.len() + 5);
+        assert_eq!(output.reply_bytes(), output.ready_bytes() + error.len());
     }
 }

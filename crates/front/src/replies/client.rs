@@ -1,5 +1,6 @@
 //! Putting a reply in its place among a connection's, and charging the connection for it.
 
+use std::cmp::Reverse;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -11,6 +12,13 @@ use crate::state::Front;
 
 /// A slow client that holds this much is closed before any that keeps up.
 const HOARD_BYTES: usize = 64 << 10;
+/// Closing a client that holds less would free little.
+const SMALL_BYTES: usize = 4 << 10;
+const REPLY_DROPPED: Bytes = Bytes::from_static(
+    b"-UNKNOWN client buffers are full, so the reply was dropped; the request may have been applied\r\n",
+);
+const REQUESTS_DROPPED: Bytes =
+    Bytes::from_static(b"-ERR client buffers are full; this request and all after it were dropped\r\n");
 
 /// Gives the reply that `ticket` reserved a place for.
 #[inline]
@@ -78,21 +86,50 @@ fn most_buffered_bytes(front: &Front) -> usize {
     clients.most_bytes.saturating_sub(clients.flight.bytes()).max(clients.most_bytes / 2)
 }
 
+/// S300: a client whose write is unanswered would send it again after a close. So such a one first loses only what it can
+/// be told of. It is closed only if the buffers are still full of replies that have begun, and are not being read.
 #[cold]
 fn shed(front: &Front) {
     let clients = &front.clients;
     let mut connections = clients.all();
     connections.sort_by_key(|connection| {
         let (bytes, pacing) = (connection.charged.get(), &connection.pacing);
-        (bytes >= HOARD_BYTES && (pacing.reading.is_slow() || pacing.sending.is_slow()), bytes)
+        Reverse((bytes >= HOARD_BYTES && (pacing.reading.is_slow() || pacing.sending.is_slow()), bytes))
     });
     // Going well below the limit makes the sort rare.
-    while clients.buffered_bytes() > most_buffered_bytes(front) / 8 * 7
-        && let Some(largest) = connections.pop()
-    {
-        let bytes = largest.charged.get();
-        tracing::warn!(client = %largest.address, bytes, "closing a connection: client buffers are full");
+    let is_full = |_: &&Rc<Connection>| clients.buffered_bytes() > most_buffered_bytes(front) / 8 * 7;
+    let close = |connection: &Connection| {
+        let bytes = connection.charged.get();
+        tracing::warn!(client = %connection.address, bytes, "closing a connection: client buffers are full");
         front.counters.shed_connections.add();
-        clients.close(&largest);
+        clients.close(connection);
+    };
+    for connection in connections.iter().take_while(is_full) {
+        if connection.burst.has_write() {
+            relieve(front, connection);
+        } else if connection.charged.get() >= HOARD_BYTES {
+            close(connection);
+        }
     }
+    connections.sort_by_key(|it| {
+        Reverse((!it.burst.has_write() && it.charged.get() >= SMALL_BYTES, it.charged.get()))
+    });
+    connections.iter().take_while(is_full).filter(|it| !it.is_closed()).for_each(|it| close(it));
+}
+
+/// Drops the connection's long replies, and ends it if many of its requests have yet to be taken.
+fn relieve(front: &Front, connection: &Rc<Connection>) {
+    let clients = &front.clients;
+    connection.output.borrow_mut().drop_long_replies(&REPLY_DROPPED);
+    if connection.input.borrow().bytes() >= HOARD_BYTES {
+        tracing::warn!(client = %connection.address, "ending a connection: client buffers are full");
+        front.counters.shed_connections.add();
+        let ticket = connection.reserve(0, false);
+        connection.output.borrow_mut().fill(ticket, Encoded::Whole(REQUESTS_DROPPED));
+        clients.end(connection);
+    }
+    let bytes = connection.buffered_bytes();
+    clients.charged_bytes.update(|all| all + bytes - connection.charged.replace(bytes));
+    clients.note_replies(connection);
+    clients.want_write(connection);
 }

@@ -38,8 +38,7 @@ fn narrow_allowance(front: &Front, connection: &Rc<Connection>, is_forced: bool)
         hooks::probe("front: dropped the requests of a client that gave up at the door");
         front.counters.abandoned_connections.add();
         entrance.note_given_up();
-        replies::answer_now(front, connection, routing::STALE);
-        front.clients.end(connection);
+        drop_requests(front, connection);
         return 0;
     }
     let room = match admission.credit.get() {
@@ -50,6 +49,14 @@ fn narrow_allowance(front: &Front, connection: &Rc<Connection>, is_forced: bool)
         entrance.add(connection);
     }
     room
+}
+
+/// Of a client that has hung up. It may still read, so those that have been taken are answered (S300).
+pub(super) fn drop_requests(front: &Front, connection: &Rc<Connection>) {
+    if connection.has_untaken_input() {
+        replies::answer_now(front, connection, routing::STALE);
+    }
+    front.clients.end(connection);
 }
 
 /// M20. A new connection's hang-up is not judged before its first request, which may show it to be a half-close.

@@ -105,19 +105,25 @@ fn receive(front: &Rc<Front>, connection: &Rc<Connection>) {
 
 pub(super) fn should_read_ahead(front: &Front, connection: &Connection) -> bool {
     let clients = &front.clients;
-    let has_room = || clients.bytes() < clients.most_bytes / 4 || clients.search_turn.is_with(connection);
-    let seeks_hang_up = || connection.awaits_hang_up() && has_room();
-    connection.should_read_ahead(|| front.is_waking() || seeks_hang_up())
+    // S300: never so much that clients are shed. A waking front forwards nothing meanwhile, and so can spare more.
+    let has_room = |sixteenths| {
+        clients.bytes() < clients.most_bytes / 16 * sixteenths || clients.search_turn.is_with(connection)
+    };
+    connection.should_read_ahead(|| {
+        if front.is_waking() { has_room(13) } else { connection.awaits_hang_up() && has_room(4) }
+    })
 }
 
 /// Takes a fair share of one connection's requests, and sees that it is visited again when there is a reason. Returns how
 /// many it took.
 fn take_requests(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &TimeSlice) -> usize {
     let clients = &front.clients;
-    if clients.pauses.just_ended(latest_reading()).is_some() && connection.has_hung_up() {
+    if clients.pauses.just_ended(latest_reading()).is_some()
+        && connection.has_hung_up()
+        && !connection.is_ending()
+    {
         hooks::probe("front: dropped the requests of a client that gave up during a pause");
-        clients.close(connection);
-        return 0;
+        admitting::drop_requests(front, connection);
     }
     let mut taken = 0;
     loop {

@@ -81,6 +81,7 @@ fn begin_change(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call, is_
         (connection.session.borrow().protocol, connection.session.borrow().restrictions());
     let change = Rc::new(Change { is_start, protocol, restrictions, ..Change::default() });
     let ticket = connection.reserve(call.request().frame().len(), false);
+    connection.output.borrow_mut().keep_all_replies();
     let earlier = own(front, connection).latest_change.replace(change.clone());
     own(front, connection).in_order_below = ticket + 1;
     let (topics, confirmations, is_cut_off) = Default::default();
