@@ -8,6 +8,7 @@ use tenure_model::appends::{self, Appends};
 use tenure_model::bridges::{self, Bridges};
 use tenure_model::erasing::{self, Erasing};
 use tenure_model::freeing::{self, Freeing, INTACT};
+use tenure_model::giving_up::{self, GivingUp, Way};
 use tenure_model::moves::{self, Moves};
 use tenure_model::rivals::{self, Away, Rivals};
 use tenure_model::runs::{self, Runs};
@@ -262,5 +263,33 @@ fn every_rule_for_rivals_is_needed() {
     for away in [Away::None, Away::Later] {
         assert_breaks(Rivals { away, flaw: Some(NobodyMends) }, rivals::OWNED);
         assert_breaks(Rivals { away, flaw: Some(AllMend) }, rivals::FEW_ROUNDS);
+    }
+}
+
+#[test]
+fn a_write_that_was_given_up_undoes_no_later_one_and_only_by_all_its_rules() {
+    use Way::*;
+    use giving_up::Flaw::*;
+    for way in [SameFront, OtherFront, FormerOwner] {
+        for is_forwarded in [false, true] {
+            assert_holds(GivingUp { is_forwarded, way, flaw: None });
+            for flaw in [ExcusesHalfClose, DatesFromAccept] {
+                assert_breaks(GivingUp { is_forwarded, way, flaw: Some(flaw) }, giving_up::KEPT);
+            }
+        }
+    }
+    for (is_forwarded, way, flaw) in [
+        (false, SameFront, TrustsTheTurn),
+        (false, OtherFront, TrustsTheTurn),
+        (true, SameFront, TrustsTheTurn),
+        (true, OtherFront, UsesFreshReading),
+        (true, OtherFront, UsesLaterReading),
+        (true, OtherFront, VouchesAtOnce),
+        (true, OtherFront, PassesDoubted),
+        (true, SameFront, PassesDoubted),
+        (false, FormerOwner, IgnoresArrival),
+        (true, FormerOwner, IgnoresArrival),
+    ] {
+        assert_breaks(GivingUp { is_forwarded, way, flaw: Some(flaw) }, giving_up::KEPT);
     }
 }
