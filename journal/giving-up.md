@@ -1,5 +1,7 @@
 # Deciding that a write's client has given up
 
+This is the rule of 0.5.0. [The order of events](giving-up-by-order.md) has since replaced all of it but the search behind a backlog.
+
 [Late writes](late-writes.md) says why a hang-up is the only sign. Five bugs then showed that the sign was read in too many places:
 [B470](bugs/B470-busy-woken-node-misses-a-hang-up.md) (B505), [B495](bugs/B495-write-behind-a-slow-command-lands-late.md) (B503), [B502](bugs/B502-write-from-the-listeners-queue-lands-late.md),
 [B504](bugs/B504-detained-write-lands-late.md), and before them [B463](bugs/B463-write-awaiting-note-lands-late.md).

@@ -15,3 +15,4 @@
 - **Test.** `given_up::late::a_pipeline_that_was_half_closed_at_once_outlasts_a_stall_of_the_pool`, which also sees later hang-ups refused.
 - **Left.** A hang-up behind megabytes comes only once those are read. After a stall the node sees the same bytes at the same times as from a proxy whose client has timed out ([B3](B03-woken-node-replays.md)), so it refuses the rest.
   A closed socket would answer the first replies with a reset, but a proxy need not pass that on. Reading every pipeline ahead would undo the limits on memory. `long_half_close_is_refused` shows it.
+- **Since 0.5.0,** [the order of events](../giving-up-by-order.md) has fixed the rest: such a pipeline runs whole, but for keys that others write. `long_half_close_is_refused` and `given_up::half_closes` show it.

@@ -14,3 +14,4 @@
 - **Related.** [B118](B118-half-close-is-refused.md)'s remainder needs no stall either, if waits at barriers add up to 150 ms. Of 20,000 half-closed pairs of `TIME` and `SET`, 106 `SET`s were answered `OK`.
   0.3.0 applied all.
 - **Tests.** `half_close_stops_flush` shows the bug, and `unawaited_flush_deletes_later` what the fix did. `serving::scanning::a_long_flush_stops_if_a_hang_up_came_with_it` keeps that out, and a unit test checks the error.
+- **Since 0.5.0,** by [the order of events](../giving-up-by-order.md), such a flush stops only at a key that another has written since, or a partition that has moved.

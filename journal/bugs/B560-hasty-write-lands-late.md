@@ -7,3 +7,4 @@
 - **What is left.** A front that itself stalls for under 160 ms does not notice, and finds the write and its hang-up together, as `nc -N` sends them. So the assumption now has the 200 ms that the code and the advice on time-outs always had.
   `TCP_INFO` could date such a write, though not on a Unix socket. That was not tried.
 - **Test.** `given_up::late::a_write_that_came_behind_a_slow_command_is_as_old_as_that`, and `hasty_write_lands_late`. Its `--pause` shows what is left.
+- **Since 0.5.0,** [the order of events](../giving-up-by-order.md) has fixed the rest, and the assumption has gone. Both forms of the script are guards.

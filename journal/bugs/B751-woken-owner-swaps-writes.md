@@ -12,3 +12,4 @@
 - **The first fix was broken by its checker,** 32 times of 32, in the usual layout: a memory node on the paused machine had kept pace with it, and so hid the pause. Only other machines' clocks now count (`--shared`).
 - **With the whole pool on the paused machine** no clock can show the pause (`--alone`). S23 on nodes would stop that script. But it would not stop a write that is forwarded on a new channel, so this layout is now among the assumptions.
 - **What remains.** The clock is checked once for each connection. A client that half-closes, and gives up in a pause that begins after that check, sends no sign of it. The assumptions exclude that client.
+- **Since 0.5.0,** [the order of events](../giving-up-by-order.md) has replaced S291 and S292, and the assumption has gone. `--alone` is a guard.

@@ -182,6 +182,11 @@ impl Backend for Node {
         self.owner.run(batch);
     }
 
+    fn has_other_since(&self, write: &Order, since: Instant) -> bool {
+        let is_here = self.owner.is_served(write.partition);
+        is_here && self.owner.has_other_since(write, write.writer(), since)
+    }
+
     fn bytes(&self) -> usize {
         self.owner.bytes()
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::LocalBoxFuture;
 use tenure_host::{Instant, Stream};
 use tenure_orders::news::WantedEvents;
-use tenure_orders::{NodeId, PartitionId};
+use tenure_orders::{NodeId, Order, PartitionId};
 use tenure_resp::Request;
 
 use crate::metrics::Reading;
@@ -17,6 +17,10 @@ pub trait Backend {
     /// Empties a batch of orders for partitions that are [served here](crate::follow_presences). Each comes back
     /// through [`settle_batch`](crate::settle_batch) or [`settle_gets`](crate::settle_gets).
     fn run(&self, batch: &mut Batch);
+    /// S23: whether it has admitted another connection's write of those keys since then, or cannot tell.
+    fn has_other_since(&self, _write: &Order, _since: Instant) -> bool {
+        false
+    }
     /// Of the requests and replies that it holds itself.
     fn bytes(&self) -> usize;
     /// The bytes of replies that clients are reading. It should make no more while those are many.

@@ -62,8 +62,8 @@ pub struct Operation {
     /// A read whose answer was lost, so that those behind it may have run.
     pub(crate) is_in_doubt: bool,
     pub(crate) was_overtaken: bool,
-    /// S25: other connections' later writes may have left before it.
-    pub(crate) was_detained: bool,
+    /// How often it has left after its client had hung up.
+    pub(crate) tries_for_the_gone: u8,
     /// That of the order's sending.
     pub(crate) number: Option<Number>,
     pub(crate) escort: Option<Box<Escort>>,
@@ -89,7 +89,7 @@ impl Operation {
                 is_in_doubt,
                 was_overtaken,
                 number,
-                was_detained: false,
+                tries_for_the_gone: 0,
                 escort: None,
                 charge,
             },
@@ -131,5 +131,10 @@ impl Ordered for Operation {
     #[inline]
     fn is_abandoned(&self) -> bool {
         matches!(&self.origin, Origin::Client(connection, _) if connection.is_closed())
+    }
+
+    #[inline]
+    fn is_too_late(&self, glance: Instant, has_other_since: impl FnOnce(Instant) -> bool) -> bool {
+        self.client().is_some_and(|client| client.is_too_late(glance, has_other_since))
     }
 }

@@ -46,7 +46,7 @@ pub use pending_callers::PendingCallers;
 pub use prefetch::{prefetch, prefetch_beyond};
 pub use recycled::Recycled;
 pub use reloaded::Reloaded;
-pub use runtime::{Runtime, end_of_turn, give_way, next_turn, spawn, turn};
+pub use runtime::{Runtime, end_of_turn, give_way, next_turn, spawn, turn, turn_began};
 pub use signal::Signal;
 pub use time_slice::TimeSlice;
 pub use waiting::{is_taking_it_easy, take_it_easy};

@@ -20,11 +20,7 @@ struct Direction {
 pub(crate) struct Readiness {
     directions: [Direction; 2],
     on_readable: Option<Box<dyn Fn()>>,
-    hung_up_at: Option<Instant>,
-    /// The last turn in which it was read.
-    read_in: u64,
-    /// A turn that began before the peer hung up. For a listener, before any caller that is waiting connected.
-    open_in: u64,
+    has_hung_up: bool,
     /// It had nothing to read at this time. Only a listener keeps it up to date.
     empty_at: Instant,
 }
@@ -34,17 +30,11 @@ const WRITE: usize = 1;
 
 impl Readiness {
     #[inline(always)]
-    pub fn note(&mut self, event: Event, turn: u64, last_turn_began: Instant, now: impl FnOnce() -> Instant) {
+    pub fn note(&mut self, event: Event, last_turn_began: Instant) {
         if self.directions[READ].blocked {
             self.empty_at = self.empty_at.max(last_turn_began);
         }
-        // A hang-up can wait behind unread bytes for any time. It is recent only if the last turn began with none.
-        if self.directions[READ].blocked && self.hung_up_at.is_none() && turn > self.read_in + 1 {
-            self.open_in = turn - 1;
-        }
-        if matches!(event, Event::HungUp(_)) {
-            self.hung_up_at.get_or_insert_with(now);
-        }
+        self.has_hung_up |= matches!(event, Event::HungUp(_));
         if !matches!(event, Event::Writable(_)) && self.directions[READ].unblock() {
             self.on_readable.iter().for_each(|call| call());
         }
@@ -98,15 +88,7 @@ impl Socket {
     /// Makes `call` unless the socket is known to block. `None` means that it would.
     #[inline(always)]
     fn attempt<T>(&self, direction: usize, call: impl FnOnce() -> io::Result<T>) -> io::Result<Option<T>> {
-        let is_blocked = runtime::with(|core| {
-            let readiness = &mut core.sockets.borrow_mut()[self.id];
-            let is_blocked = readiness.directions[direction].blocked;
-            if direction == READ && !is_blocked {
-                readiness.read_in = core.turns.get();
-            }
-            is_blocked
-        });
-        if is_blocked {
+        if self.readiness(|readiness| readiness.directions[direction].blocked) {
             return Ok(None);
         }
         match call() {
@@ -146,9 +128,7 @@ impl Listener {
         loop {
             let before = crate::latest_reading();
             if let Some((id, peer)) = self.0.attempt(READ, || self.0.host.accept(self.0.id))? {
-                let (socket, open_in) = (Socket::adopt(id), self.0.readiness(|listener| listener.open_in));
-                socket.readiness(|readiness| readiness.open_in = open_in);
-                return Ok((Stream(socket), peer));
+                return Ok((Stream(Socket::adopt(id)), peer));
             }
             self.0.readiness(|readiness| readiness.empty_at = before);
             poll_fn(|context| self.0.poll_ready(READ, context)).await;
@@ -180,20 +160,15 @@ impl Stream {
         self.0.readiness(|readiness| {
             // Only while a read is due anyway, which finds what the host has taken from the socket.
             let look_ahead = !readiness.directions[READ].blocked;
-            readiness.hung_up_at.is_some() || self.0.host.has_said_goodbye(self.0.id, look_ahead)
+            readiness.has_hung_up || self.0.host.has_said_goodbye(self.0.id, look_ahead)
         })
     }
 
-    /// When the host first told that the peer had closed its half, which is never before it did.
-    pub fn hung_up_at(&self) -> Option<Instant> {
-        self.0.readiness(|readiness| readiness.hung_up_at)
-    }
-
-    /// Whether the peer may have hung up before something that was done in `turn`. It rests on no clock, and misses only
-    /// a hang-up that has yet to reach this socket.
-    pub fn may_have_hung_up_by(&self, turn: u64) -> bool {
-        let (open_in, hung_up_at) = self.0.readiness(|readiness| (readiness.open_in, readiness.hung_up_at));
-        open_in <= turn && (hung_up_at.is_some() || self.0.host.has_hung_up(self.0.id))
+    /// Brings [`Stream::has_hung_up`] up to date, by a system call. It otherwise knows what came before this turn began.
+    pub fn look_for_hang_up(&self) {
+        self.0.readiness(|readiness| {
+            readiness.has_hung_up = readiness.has_hung_up || self.0.host.has_hung_up(self.0.id)
+        });
     }
 
     /// See [`Host::unread_bytes`].
@@ -249,7 +224,7 @@ impl Stream {
         if count.is_some_and(|count| count > 0 && count < spare) {
             let has_ended = self.0.host.has_said_goodbye(self.0.id, false);
             self.0.readiness(|readiness| {
-                readiness.directions[READ].blocked = readiness.hung_up_at.is_none() && !has_ended
+                readiness.directions[READ].blocked = !readiness.has_hung_up && !has_ended
             });
         }
         Ok(count)

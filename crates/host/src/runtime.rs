@@ -143,7 +143,7 @@ impl Core {
             Event::WakeHandle => self.wake_handle.notify(),
             Event::Readable(socket) | Event::Writable(socket) | Event::HungUp(socket) => {
                 if let Some(readiness) = self.sockets.borrow_mut().get_mut(socket) {
-                    readiness.note(event, self.turns.get(), self.turn_began.get(), || self.now());
+                    readiness.note(event, self.turn_began.get());
                 }
             }
         }
@@ -211,6 +211,12 @@ pub fn spawn(future: impl Future<Output = ()> + 'static) {
 #[inline]
 pub fn turn() -> u64 {
     with(|core| core.turns.get())
+}
+
+/// The turn's events tell of all that came to any socket before anything that was done earlier than this.
+#[inline]
+pub fn turn_began() -> Instant {
+    with(|core| core.turn_began.get())
 }
 
 /// Resumes after the tasks that are ready now.

@@ -79,7 +79,7 @@ impl Waiter {
         &mut self,
         poll: BorrowedFd<'_>,
         ready: &mut Vec<epoll::Event>,
-        due: Option<Instant>,
+        mut due: Option<Instant>,
         has_work_left: bool,
         busyness: &RefCell<Busyness>,
         now: impl Fn() -> Instant,
@@ -105,7 +105,12 @@ impl Waiter {
             let patience = if polls { Some(Duration::ZERO) } else { due.map(|due| due - moment) };
             let patience = patience.and_then(|patience| Timespec::try_from(patience).ok());
             match epoll::wait(poll, rustix::buffer::spare_capacity(ready), patience.as_ref()) {
-                Ok(_) | Err(rustix::io::Errno::INTR) => {}
+                Ok(_) => {}
+                // As when the process has been stopped. S23: no turn begins without the events that came before it.
+                Err(rustix::io::Errno::INTR) => {
+                    due = Some(moment);
+                    continue;
+                }
                 Err(error) => return Err(error.into()),
             }
             if !polls || !ready.is_empty() || due.is_some_and(|due| due <= moment) {

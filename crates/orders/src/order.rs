@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_commands::{Access, Message};
+use tenure_host::Instant;
 use tenure_resp::Protocol;
 
 use crate::{Asked, PartitionId, Served, Work};
@@ -23,6 +24,15 @@ pub struct Order {
 impl Order {
     /// S26: the session of a gateway's questions to a relay. They are ordered against nothing.
     pub const RELAYED: u64 = 0;
+
+    /// The [writer](Order::writer) of a scan that is no part of a flush.
+    pub const NO_WRITER: u32 = 0;
+
+    /// S23: its connection, among recent writes.
+    #[inline]
+    pub fn writer(&self) -> u32 {
+        self.session as u32
+    }
 
     #[inline]
     pub fn writes(&self) -> bool {
@@ -54,7 +64,7 @@ pub enum Answer {
     Refused(Bytes),
     /// Not run, because it went to the wrong place or would have overtaken work that did.
     Returned,
-    /// Not run, because its key was written while it was on its way, and its front did not vouch for it in time (S22).
+    /// Not run, because its key was written while it was on its way, and its client has hung up or was not vouched for in time (S22).
     Overtaken,
     /// It may or may not have been applied.
     Unknown,
@@ -115,6 +125,9 @@ pub trait Ordered: 'static {
     fn made_mut(&mut self) -> &mut Made;
     /// Whether its client's connection has closed.
     fn is_abandoned(&self) -> bool;
+    /// S23, for a write that has just been noted: whether its client may have given it up before another's write of its keys.
+    /// It is given the [glance](crate::RecentWrites::note), and the exact answer for any moment.
+    fn is_too_late(&self, glance: Instant, has_other_since: impl FnOnce(Instant) -> bool) -> bool;
 }
 
 pub struct Answered<O> {

@@ -119,7 +119,7 @@ impl Caller {
             rank: OnceCell::new(),
             sender: Cell::new(0),
             shut_out: ShutOut::default(),
-            credit: if hooks::sabotaged("S290") { Credit::default() } else { Credit::of_new_channel(now()) },
+            credit: Credit::of_new_channel(now()),
             replies,
             window: RefCell::default(),
             outgoing: RefCell::default(),
@@ -147,7 +147,7 @@ impl Caller {
         !self.is_closed.get()
     }
 
-    /// Of its front, in the table of recent writes. Zero is the neighbour's.
+    /// Of its front, among recent writes.
     #[inline]
     pub fn name(&self) -> u32 {
         self.rank.get().map_or(0, |rank| rank.front as u32) | 1

@@ -12,6 +12,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
+use tenure_host::{Instant, latest_reading};
 use tenure_orders::PartitionId;
 
 use crate::caller::Remote;
@@ -28,13 +29,13 @@ pub struct Fences {
     /// Fronts that have gone are forgotten when there are this many in all.
     next_pruning: Cell<usize>,
     arrivals: Cell<u64>,
-    /// The count at each partition's latest arrival.
-    arrived: Box<[Cell<u64>]>,
+    /// The count at each partition's latest arrival, and its time.
+    arrived: Box<[Cell<(u64, Instant)>]>,
 }
 
 impl Fences {
     pub fn new(partitions: u16) -> Fences {
-        let arrived = (0..partitions).map(|_| Cell::new(1)).collect();
+        let arrived = (0..partitions).map(|_| Cell::new((1, Instant::default()))).collect();
         Fences {
             newest_channels: RefCell::default(),
             next_pruning: Cell::new(0),
@@ -59,7 +60,12 @@ impl Fences {
     /// Once the former owner is fenced, and before anything is executed here.
     pub fn note_arrival(&self, partition: PartitionId) {
         self.arrivals.update(|count| count + 1);
-        self.arrived[usize::from(partition)].set(self.arrivals.get());
+        self.arrived[usize::from(partition)].set((self.arrivals.get(), latest_reading()));
+    }
+
+    #[inline]
+    pub fn arrived_at(&self, partition: PartitionId) -> Instant {
+        self.arrived[usize::from(partition)].get().1
     }
 
     pub fn arrivals(&self) -> u64 {
@@ -80,7 +86,7 @@ impl Fences {
 
     #[inline]
     fn admits(&self, rank: &Rank, arrivals: u64, partition: PartitionId) -> bool {
-        rank.newest.get() == rank.number && self.arrived[usize::from(partition)].get() <= arrivals
+        rank.newest.get() == rank.number && self.arrived[usize::from(partition)].get().0 <= arrivals
     }
 }
 

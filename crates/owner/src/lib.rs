@@ -6,7 +6,7 @@
 //! |---|---|
 //! | `serving`, `caller`, `window` | Reads a caller's orders as there is room, and writes their answers |
 //! | `gateways` | Holds a gateway to what a client may do, and relays its reads of hot keys |
-//! | `overtaking`, `marks`, `recent_writes` | Holds a write that may have come too late, until its front has vouched for it |
+//! | `overtaking` | Holds a write that may have come too late, until its front has vouched for it |
 //! | `get`, `job`, `listing` | Has the store run a brief read or an order |
 //! | `execution` | Applies its work to its keys |
 //! | `listening`, `posting`, `board`, `bequests` | Tells fronts of messages, and of changes to the keys that their clients wait for |
@@ -28,12 +28,10 @@ mod job;
 mod keyspace;
 mod listening;
 mod listing;
-mod marks;
 mod origins;
 mod overtaking;
 mod owner;
 mod posting;
-mod recent_writes;
 mod replies;
 mod serving;
 mod window;

@@ -1,15 +1,15 @@
-//! S22: a caller's write does not run behind one that its client may have made after giving up on it.
+//! S22: a write does not run behind one that its client may have made after giving up on it.
 //!
-//! Its front says when it last saw the client there, by this node's clock: the last reading that it had heard. Whatever
-//! the client wrote after hanging up came here later. So if the write's key has been written since by another way, it is
-//! **doubted**, however young it seems: a slow network can hide a pipeline's age. It keeps its place, later orders of its keys wait behind it, and its
+//! The neighbour is simply asked (S23). A caller says when it last saw the client there, by a reading of this node's clock
+//! that it had heard before. Whatever the client wrote after hanging up came here later. So if the write's key has been
+//! written since by another way, it is **doubted**. It keeps its place, later orders of its keys wait behind it, and its
 //! front is asked for its **word**. If the client is still there then, it has written nothing that is ahead.
 //!
-//! A front whose machine was paused may not know how old its writes are. So after a silence its times count for nothing,
-//! until it has given a word, before which it looks at other machines' clocks.
+//! S290: this node cannot tell what was written before a partition came, so an arrival counts as a write of all its keys.
 //!
-//! S290: this node cannot tell what was written before a partition came, so after a silence an arrival counts as a write.
-//! A new channel has been silent for ever.
+//! A front whose machine was paused may have hang-ups to search for (S146), and not know it. So after a silence more of its
+//! writes are doubted, until it has given a word, before which it looks at other machines' clocks. A new channel has been
+//! silent for ever.
 //!
 //! S280: that look takes a round trip too, so a front that has not been silent is asked for a **quick** word, without it.
 //!
@@ -23,15 +23,15 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use tenure_host::{Instant, Signal, end_of_turn, hooks, now, timeout};
 use tenure_orders::link::SILENCE;
-use tenure_orders::wire::ToFront;
-use tenure_orders::{Answer, Order};
+use tenure_orders::marks::{Mark, for_each_mark, meets};
+use tenure_orders::wire::{ToFront, Witness};
+use tenure_orders::{Answer, Order, Ordered};
 
 use crate::caller::Remote;
 use crate::job::Source;
-use crate::marks::{Mark, for_each_mark, meets};
 use crate::owner::{Neighbour, Owner};
 
-/// For a hang-up that is on its way, or in a turn that has begun. No promise rests on it, so a young write goes without.
+/// For a hang-up that a front may have missed: it was paused, or is of an earlier release.
 const MARGIN: Duration = Duration::from_millis(50);
 /// The longest that a key waits for the word of a front that is silent.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -165,29 +165,63 @@ impl<N: Neighbour> Owner<N> {
     /// Gives an order its place among those of its keys.
     #[inline(never)]
     pub(crate) fn admit(self: &Rc<Self>, source: Source<N>) {
-        let (sender, doubt) = match &source {
-            Source::Neighbour(_) => (0, None),
+        let order = source.order();
+        let doubt = match &source {
+            Source::Neighbour(ordered) => {
+                let glance = self.recent_writes.note(order, order.writer());
+                if order.writes()
+                    && ordered.is_too_late(glance.max(self.arrived_at(order)), |since| {
+                        self.has_other_since(order, order.writer(), since)
+                    })
+                {
+                    return self.answer(source, Answer::Returned);
+                }
+                None
+            }
             Source::Caller(remote) => {
-                (remote.caller.name(), self.is_overtaken(remote).then(|| self.doubt(remote)))
+                let doubt = self.is_doubtful(remote).then(|| self.doubt(remote));
+                self.recent_writes.note(order, remote.caller.name());
+                doubt
             }
         };
-        self.recent_writes.note(source.order(), sender);
         self.go_on(source, doubt);
     }
 
+    /// Whether a write's keys may have been written since then, other than by its `writer`.
     #[inline]
-    fn is_overtaken(&self, remote: &Remote) -> bool {
-        let Some(permit) = remote.permit else { return false };
+    pub fn has_other_since(&self, write: &Order, writer: u32, since: Instant) -> bool {
+        !write.work.is_keyless()
+            && (self.arrived_at(write) >= since || self.recent_writes.has_other_since(write, writer, since))
+    }
+
+    #[inline]
+    fn arrived_at(&self, order: &Order) -> Instant {
+        if hooks::sabotaged("S290") { Instant::default() } else { self.fences.arrived_at(order.partition) }
+    }
+
+    /// Whether a caller's write is refused for good, since no word can help it.
+    #[inline]
+    pub(crate) fn is_overtaken(&self, remote: &Remote) -> bool {
+        remote.permit.is_some_and(|permit| {
+            permit.witness == Witness::Done
+                && self.has_other_since(&remote.order, remote.caller.name(), permit.seen_at)
+                && !hooks::sabotaged("S22")
+        })
+    }
+
+    #[inline]
+    fn is_doubtful(&self, remote: &Remote) -> bool {
+        let Some(permit) = remote.permit.filter(|permit| permit.witness != Witness::Done) else {
+            return false;
+        };
         let with_margin = |seen_at: Instant| Instant(seen_at.0.saturating_sub(MARGIN.as_nanos() as u64));
         let since = match remote.caller.credit.silent.get() {
             Some((began, _)) if with_margin(began) <= self.last_arrival.get() => return true,
             Some((began, _)) => with_margin(began.min(permit.seen_at)),
-            None if now() >= permit.young_until => with_margin(permit.seen_at),
-            None if hooks::sabotaged("S22.young") => return false,
+            None if permit.witness == Witness::Careless => with_margin(permit.seen_at),
             None => permit.seen_at,
         };
-        self.recent_writes.has_other_since(&remote.order, remote.caller.name(), since)
-            && !hooks::sabotaged("S22")
+        self.has_other_since(&remote.order, remote.caller.name(), since) && !hooks::sabotaged("S22")
     }
 
     #[cold]

@@ -9,7 +9,8 @@ use tenure_host::{Instant, TimeSlice, now, spawn};
 use tenure_orders::gauge::Gauge;
 use tenure_orders::news::{Listening, News};
 use tenure_orders::{
-    Answer, Answered, Attribution, Item, Layout, Order, Ordered, PartitionId, Roll, Scratch, Served, StandIns,
+    Answer, Answered, Attribution, Item, Layout, Order, Ordered, PartitionId, RecentWrites, Roll, Scratch,
+    Served, StandIns,
 };
 use tenure_resp::Value;
 use tenure_store::{Length, Store};
@@ -21,7 +22,6 @@ use crate::get::{GetOf, Job};
 use crate::job::Source;
 use crate::listening::Boards;
 use crate::overtaking::Waiting;
-use crate::recent_writes::RecentWrites;
 use crate::replies::Replies;
 
 /// For each size of request.

@@ -171,7 +171,7 @@ impl<N: Neighbour> Owner<N> {
     }
 
     #[inline]
-    fn is_served(&self, partition: PartitionId) -> bool {
+    pub fn is_served(&self, partition: PartitionId) -> bool {
         matches!(self.store.standing(partition), Standing::Serving | Standing::Leaving)
     }
 
@@ -202,8 +202,10 @@ impl<N: Neighbour> Owner<N> {
                 return spawn(self.clone().relay(*remote));
             }
         }
-        let source = Source::Caller(remote);
-        if is_served && self.may_run(&source) {
+        let (is_overtaken, source) = (is_served && self.is_overtaken(&remote), Source::Caller(remote));
+        if is_overtaken {
+            self.answer(source, Answer::Overtaken)
+        } else if is_served && self.may_run(&source) {
             self.admit(source)
         } else {
             self.answer(source, Answer::Returned)

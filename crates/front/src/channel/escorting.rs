@@ -46,10 +46,9 @@ impl Detention {
     }
 
     #[cold]
-    fn add(&mut self, id: u32, operation: &mut Operation) {
+    fn add(&mut self, id: u32, operation: &Operation) {
         self.ids.push(id);
         self.marks.insert((operation.order.session, operation.order.slot));
-        operation.was_detained = true;
     }
 
     /// Returns whether a write waited for that answer.
@@ -94,7 +93,7 @@ impl Channel {
             true
         };
         if !may_leave {
-            self.detention.borrow_mut().add(id, &mut pending[id as usize].waiter.operations_mut()[0]);
+            self.detention.borrow_mut().add(id, first(pending, id));
         }
         may_leave
     }

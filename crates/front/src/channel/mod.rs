@@ -3,6 +3,7 @@
 mod escorting;
 pub mod numbers;
 mod questions;
+mod readings;
 mod reads;
 
 use std::cell::{Cell, RefCell};
@@ -21,6 +22,8 @@ use self::escorting::Detention;
 use self::numbers::Numbers;
 pub use self::questions::can_share;
 use self::questions::{Asked, Questions, topic};
+pub use self::readings::Reading;
+use self::readings::Readings;
 use self::reads::Reads;
 use crate::client::Connection;
 use crate::operation::{BriefRead, Operation, Operations, Origin};
@@ -86,9 +89,7 @@ pub struct Channel {
     pub has_begun_to_wait: Signal,
     /// Notified at the owner's first word, and when there is something new to take or to vouch for.
     pub activity: Signal,
-    /// The owner's, as it last told them. It has no count of zero.
-    pub arrivals: Cell<u64>,
-    pub clock: Cell<Instant>,
+    pub readings: RefCell<Readings>,
     pub heard_at: Cell<Instant>,
     pub answers_received: Cell<u64>,
     /// This end has stopped reading, so the other's silence means nothing.
@@ -120,8 +121,7 @@ impl Channel {
             has_more: Signal::default(),
             has_begun_to_wait: Signal::default(),
             activity: Signal::default(),
-            arrivals: Cell::new(0),
-            clock: Cell::default(),
+            readings: RefCell::default(),
             heard_at: Cell::default(),
             answers_received: Cell::new(0),
             is_held_up: Cell::new(false),

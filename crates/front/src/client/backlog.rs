@@ -2,6 +2,8 @@
 
 use std::cell::Cell;
 
+use super::Ticket;
+
 /// Many clients send a whole pipeline before they read a reply. They would deadlock against a server that
 /// stopped reading, so this much is read from any client that is behind with its replies...
 pub const READ_AHEAD_BYTES: usize = 32 << 20;
@@ -17,6 +19,9 @@ pub struct Backlog {
     /// Looks in a row at which it had taken no reply, and no more could be read.
     pub full_looks: Cell<u32>,
     pub is_stuck: Cell<bool>,
+    /// The first request that was unanswered when the last look for a stall began, and when that look ended.
+    pub awaited: Cell<Ticket>,
+    pub stalled_at: Cell<Option<Ticket>>,
 }
 
 impl Backlog {

@@ -138,7 +138,8 @@ impl Connection {
         let unknown = Ends { local: ([0; 4], 0).into(), remote: SocketAddr::new(address, 0) };
         Connection {
             id,
-            session_id: tenure_host::random() as u64,
+            // S23: it is never taken for `Order::NO_WRITER`.
+            session_id: tenure_host::random() as u64 | 1,
             address,
             ends: stream.ends().unwrap_or(unknown),
             port,
@@ -204,8 +205,8 @@ impl Connection {
         self.stream.borrow().as_ref().is_none_or(Stream::has_hung_up)
     }
 
-    pub fn may_have_hung_up_by(&self, turn: u64) -> bool {
-        self.stream.borrow().as_ref().is_none_or(|stream| stream.may_have_hung_up_by(turn))
+    pub(super) fn look_for_hang_up(&self) {
+        self.stream.borrow().iter().for_each(Stream::look_for_hang_up);
     }
 
     /// On a gateway, a refusal covers only what the client had sent for that slot when it got the refusal.
@@ -217,15 +218,6 @@ impl Connection {
         {
             self.refusals.borrow_mut().lift(self.output.borrow().next_ticket());
         }
-    }
-
-    /// S20. If so, it may write no more.
-    #[inline]
-    pub fn has_given_up(&self) -> bool {
-        // The end of a TLS session has no time of its own.
-        let hung_up_at =
-            |stream: &Stream| stream.has_hung_up().then(|| stream.hung_up_at().unwrap_or_else(now));
-        self.stream.borrow().as_ref().is_none_or(|stream| self.lateness.has_given_up(|| hung_up_at(stream)))
     }
 
     /// False while the socket has yet to take some of what was written. The connection's task is woken when it may.

@@ -1,19 +1,19 @@
-//! S20: whether a write's client has given up. Every write asks [`Lateness::has_given_up`] just before it starts.
+//! S23: when a client was last seen connected, and whether it has given up.
 //!
-//! The answer goes by the age of the write's connection, and never by what it waited for. So a new kind of wait needs no
-//! care. A request that follows a silence may be of any age, and `serving::late` looks for a hang-up behind it.
+//! A client that gives a write up closes its connection, and goes on with another. So a write that comes behind another
+//! connection's write of its key runs only if its client was seen connected after that one. No age plays a part.
+//!
+//! A hang-up that has yet to arrive cannot be seen. One may be behind a request that follows a silence, and
+//! `serving::late` looks for it. That is all that durations decide here, and it only ever adds doubt.
 
 use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_host::{Instant, hooks, latest_reading, now};
+use tenure_host::{Instant, hooks, latest_reading, now, turn_began};
 use tenure_orders::link::SILENCE;
 
-/// A request can be taken 160 ms late unnoticed, and a client may time out after 200 ms. So none does for this long.
-pub const BEFORE_ANY_TIME_OUT: Duration = Duration::from_millis(40);
-/// An earlier hang-up may be a half-close, or a close whose client goes on to write elsewhere. So it is excused this long.
-pub const HALF_CLOSE: Duration = Duration::from_millis(100);
+use super::Connection;
+
 /// What was held up may come in several bursts, each of which looks like a new pipeline.
 const AFTERMATH: Duration = Duration::from_secs(1);
 
@@ -29,21 +29,16 @@ pub enum Search {
 
 pub struct Lateness {
     /// S145: no later than the connection's arrival, however long it took to be accepted.
-    queued_since: Instant,
-    /// S291: when its front last found that its clock had stood still, or could not tell.
-    clock_doubted_at: Rc<Cell<Instant>>,
-    /// S292: its excuse has waited for a look at other machines' clocks.
-    pub has_checked_clock: Cell<bool>,
-    /// From when its client counts as having given up, once a hang-up has been seen.
-    given_up_at: Cell<Option<Instant>>,
+    came_after: Instant,
+    /// When the kernel last showed no hang-up, apart from each turn's events.
+    looked_open_at: Cell<Instant>,
+    /// A search for its hang-up could not be finished.
+    is_suspected: Cell<bool>,
+    has_given_up: Cell<bool>,
     /// When a request was last taken, or went on after being parked.
     looked_at: Cell<Instant>,
     /// More had come behind that one.
     has_followers: Cell<bool>,
-    /// When the first request of the latest pipeline was taken, that is known to have been fresh.
-    busy_since: Cell<Instant>,
-    /// That of its first pipeline. A later one may be only the rest of an earlier one, which a slow network has split.
-    first_began: Cell<Option<Instant>>,
     /// No request is known to be fresh before this.
     doubted_until: Cell<Instant>,
     /// When the last silence began.
@@ -52,22 +47,19 @@ pub struct Lateness {
 }
 
 impl Lateness {
-    pub fn new(queued_since: Instant, clock_doubted_at: Rc<Cell<Instant>>) -> Lateness {
-        let (given_up_at, has_followers, first_began, doubted_until, silent_since) = Default::default();
-        let (looked_at, busy_since) = (Cell::new(queued_since), Cell::new(queued_since));
-        let search = Cell::new(Search::None);
+    pub fn new(came_after: Instant) -> Lateness {
+        let (looked_open_at, is_suspected, has_given_up, has_followers, doubted_until, silent_since) =
+            Default::default();
         let lateness = Lateness {
-            queued_since,
-            clock_doubted_at,
-            has_checked_clock: Cell::new(false),
-            given_up_at,
-            looked_at,
+            came_after,
+            looked_open_at,
+            is_suspected,
+            has_given_up,
+            looked_at: Cell::new(came_after),
             has_followers,
-            busy_since,
-            first_began,
             doubted_until,
             silent_since,
-            search,
+            search: Cell::new(Search::None),
         };
         lateness.note_kept_waiting();
         lateness
@@ -81,10 +73,9 @@ impl Lateness {
         }
         self.looked_at.set(now);
         if !self.has_followers.replace(has_followers) && may_be_first && now >= self.doubted_until.get() {
-            self.busy_since.set(now);
             self.search.set(Search::None);
+            self.is_suspected.set(false);
         }
-        self.first_began.update(|began| began.or(Some(self.busy_since.get())));
         self.search.get()
     }
 
@@ -110,6 +101,12 @@ impl Lateness {
         self.looked_at.set(now());
     }
 
+    /// Until its backlog has been worked off, it counts as having hung up.
+    pub fn suspect(&self) {
+        self.is_suspected.set(true);
+        self.doubted_until.set(now() + AFTERMATH);
+    }
+
     #[inline]
     fn is_silent(&self, now: Instant) -> bool {
         now >= self.looked_at.get() + SILENCE
@@ -120,31 +117,47 @@ impl Lateness {
         self.doubted_until.set(now + AFTERMATH);
         self.search.update(|wanted| wanted.max(search));
     }
+}
 
-    /// Once true, it stays so. It reads no clock until there is a hang-up.
+impl Connection {
+    /// If so, it may write no more. Once true, it stays so.
     #[inline]
-    pub fn has_given_up(&self, hung_up_at: impl FnOnce() -> Option<Instant>) -> bool {
-        if self.given_up_at.get().is_none()
-            && let Some(at) = hung_up_at()
-        {
-            let first = self.first_began.get().filter(|_| !hooks::sabotaged("S20.later"));
-            let began = first.unwrap_or(self.busy_since.get());
-            let is_early = at < began + BEFORE_ANY_TIME_OUT;
-            let excuse = if hooks::sabotaged("S20.age") { Duration::from_secs(60) } else { HALF_CLOSE };
-            self.given_up_at.set(Some(if is_early { began.min(at) + excuse } else { at }));
+    pub fn has_given_up(&self) -> bool {
+        self.lateness.has_given_up.get() || self.is_closed()
+    }
+
+    /// For a client that may have gone on without its writes. One that has not hung up needs a new connection.
+    pub fn disown(&self) {
+        self.lateness.has_given_up.set(true);
+        if !self.has_hung_up() {
+            self.retire();
         }
-        let is_of_unknown_age =
-            || self.queued_since < self.clock_doubted_at.get() && !hooks::sabotaged("S291");
-        self.given_up_at.get().is_some_and(|at| now() >= at || is_of_unknown_age())
     }
 
-    /// As far as can be seen.
-    pub fn pipeline_began(&self) -> Instant {
-        self.busy_since.get()
+    /// A half-close looks the same.
+    #[inline]
+    pub fn may_have_gone(&self) -> bool {
+        self.lateness.is_suspected.get() || self.has_hung_up()
     }
 
-    /// For a client that may have, though no hang-up shows it.
-    pub fn take_for_given_up(&self) {
-        self.given_up_at.set(Some(Instant::default()));
+    /// Anything can have held a hang-up back: a network, a proxy, or the bytes ahead of it. So a client that has hung up
+    /// may have done so as soon as it came.
+    pub fn came_after(&self) -> Instant {
+        self.lateness.came_after
+    }
+
+    /// See [`tenure_orders::Ordered::is_too_late`].
+    #[inline]
+    pub fn is_too_late(&self, glance: Instant, has_other_since: impl FnOnce(Instant) -> bool) -> bool {
+        // The turn's events tell of every hang-up before it. What has been read since may have been sent after one.
+        if glance >= turn_began().max(self.lateness.looked_open_at.get()) {
+            self.lateness.looked_open_at.set(now());
+            self.look_for_hang_up();
+        }
+        if self.may_have_gone() && has_other_since(self.came_after()) && !hooks::sabotaged("S23") {
+            hooks::probe("front: a write came behind one that its client may have made later");
+            self.disown();
+        }
+        self.has_given_up() && !hooks::sabotaged("S20")
     }
 }

@@ -85,11 +85,13 @@ pub enum Intake {
 pub enum Timer {
     /// The next look at a client that sends and does not read.
     Backlog,
+    /// The end of a look at whether its requests are being answered.
+    Stall,
     /// The next step of a state between `Serving` and `Ending`.
     Retirement,
 }
 
-const TIMERS: [Timer; 2] = [Timer::Backlog, Timer::Retirement];
+const TIMERS: [Timer; 3] = [Timer::Backlog, Timer::Stall, Timer::Retirement];
 
 #[derive(Default)]
 pub struct Timers {
@@ -167,12 +169,6 @@ impl Connection {
         if self.port != Port::Gateway || self.has_given_up() {
             self.retire_within(PATIENCE);
         }
-    }
-
-    /// For a client that may have given up unseen. It may write no more.
-    pub fn disown(&self) {
-        self.lateness.take_for_given_up();
-        self.retire();
     }
 
     /// Before its transport would cut it, in the middle of a reply.

@@ -26,7 +26,7 @@ mod sharing;
 pub use clients::Clients;
 pub use connection::{Connection, Port, Reading};
 pub use description::protocol_number;
-pub use lateness::{BEFORE_ANY_TIME_OUT, HALF_CLOSE, Lateness, Search};
+pub use lateness::{Lateness, Search};
 pub use life::{Intake, LOOK, Life, Retirement, Timer};
 pub use lingering::LINGERING_QUIET;
 pub use output::{Encoded, Ticket};

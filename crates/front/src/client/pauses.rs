@@ -4,7 +4,6 @@
 //! woke and passed on what was waiting in its sockets, an old value would be put back.
 
 use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::{Instant, now, sleep};
@@ -27,8 +26,6 @@ pub struct Pauses {
     last: Cell<Option<Pause>>,
     /// When the last pause began that this has noticed.
     noticed: Cell<Instant>,
-    /// S291: connections from before this may be older than they seem.
-    pub clock_doubted_at: Rc<Cell<Instant>>,
 }
 
 impl Pauses {
@@ -44,11 +41,6 @@ impl Pauses {
     /// For one that only other machines' clocks have counted.
     pub fn note_uncounted(&self, began: Instant) {
         self.last.set(Some(Pause { began, ended: now() }));
-        self.doubt_clock();
-    }
-
-    pub fn doubt_clock(&self) {
-        self.clock_doubted_at.set(now());
     }
 
     /// It is known from the moment that the front wakes, whichever task runs first.

@@ -18,7 +18,7 @@ use crate::routing::moved;
 use crate::state::Front;
 use crate::{replies, routing};
 use tenure_orders::OPERATION_BYTES;
-use tenure_orders::Work;
+use tenure_orders::{Answer, Work};
 
 #[inline(always)]
 pub fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: Call) {
@@ -82,6 +82,10 @@ fn take_on(front: &Rc<Front>, connection: &Rc<Connection>, slot: u16, request_by
     operation.charge = Some(front.clients.flight.requests.take(request_bytes + OPERATION_BYTES));
     operation.may_share = may_share;
     front.entrance.note_taken(connection, 1);
+    if access != Access::Read && connection.may_have_gone() && routing::is_given_up(front, &operation) {
+        // If it came back from an owner, its whole lane would wait.
+        return replies::conclude(front, operation, Answer::Refused(routing::STALE));
+    }
     if may_share { routing::submit_shared(front, operation) } else { routing::submit(front, operation) }
 }
 
@@ -98,9 +102,6 @@ pub fn refusal(
     let is_write = work.access() != Access::Read;
     if work.may_have_effect() {
         connection.burst.note_write(ticket);
-    }
-    if is_write {
-        front.last_writes.vet(connection, slot);
     }
     let is_stale = is_write && connection.has_given_up() && !hooks::sabotaged("S20");
     if connection.refusals.borrow().is_empty() && !is_stale || work.is_keyless() {

@@ -14,9 +14,9 @@ use tenure_resp::key_slot;
 use super::common::{OK, Replied, SYNTAX_ERROR, encode, is};
 use super::gathering::{Room, gather};
 use super::keyed::in_order;
-use super::pages::{Position, Query, View, first_slot, read_page};
+use super::pages::{Position, Query, View, first_slot, read_page_in};
 use super::{databases, pages, spanning};
-use crate::client::{Connection, EVERY_SLOT, Port, Quirk};
+use crate::client::{Connection, Port, Quirk};
 use crate::fate::{Fate, cause_of, gravest};
 use crate::state::Front;
 
@@ -67,7 +67,6 @@ pub async fn flush(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) 
     if request.argument_count() > 1 + usize::from(is(request, 1, "sync") || is(request, 1, "async")) {
         return Err(SYNTAX_ERROR);
     }
-    front.last_writes.vet(connection, EVERY_SLOT);
     let only = (call.command().name == "flushdb").then(|| connection.session.borrow().database);
     let flush = flush_all(front, connection, only)
         .map_err(|error| front.encode_error(stopped_part_way("flush", &error)));
@@ -90,12 +89,13 @@ async fn flush_all(front: &Rc<Front>, connection: &Rc<Connection>, only: Option<
         || if connection.has_given_up() || !failures.borrow().is_empty() { Err(GIVEN_UP) } else { Ok(()) };
     let flush_page = async |partition, hash, room: &Room<'_>| {
         may_go_on()?;
-        let mut page = read_page(front, Position { partition, hash }, KEYS_PER_DELETE, None).await?;
+        let mut page =
+            read_page_in(front, connection.session_id, Position { partition, hash }, KEYS_PER_DELETE, None)
+                .await?;
         page.keys.retain(is_flushed);
         if !page.keys.is_empty() {
             // And as much again for the request.
             room.add(2 * page.bytes())?;
-            page.keys.iter().for_each(|key| front.last_writes.vet(connection, key_slot(key)));
             may_go_on()?;
             page.keys.push(Database::flush_key(key_slot(&page.keys[0])));
             page.keys.insert(0, Bytes::from_static(b"DEL"));

@@ -15,9 +15,9 @@ use super::gathering::{ITEM_BYTES, Room, gather};
 use super::keyed;
 use crate::client::Connection;
 use crate::replies;
-use crate::routing::{MALFORMED_REPLY, ask};
+use crate::routing::{MALFORMED_REPLY, ask_in};
 use crate::state::Front;
-use tenure_orders::{Following, Listing, Work};
+use tenure_orders::{Following, Listing, Order, Work};
 
 const MAX_PAGE_KEYS: i64 = Listing::MOST_KEYS as i64;
 const FULL_PAGE_BYTES: usize = 1 << 20;
@@ -95,8 +95,20 @@ pub async fn read_page(
     count: u32,
     kind: Option<u8>,
 ) -> Result<Page, Bytes> {
+    let session = (tenure_host::random() as u64) << u32::BITS | u64::from(Order::NO_WRITER);
+    read_page_in(front, session, from, count, kind).await
+}
+
+/// S23: in a connection's session it counts as a write of the whole partition, as a flush's must.
+pub async fn read_page_in(
+    front: &Rc<Front>,
+    session: u64,
+    from: Position,
+    count: u32,
+    kind: Option<u8>,
+) -> Result<Page, Bytes> {
     let scan = Listing::Scan { from_hash: from.hash, count, kind };
-    let reply = ask(front, first_slot(front, from.partition), Work::Listing(scan)).await?;
+    let reply = ask_in(front, session, first_slot(front, from.partition), Work::Listing(scan), None).await?;
     let Some([_, Value::Integer(next_hash), keys]) = reply.as_array() else { return Err(MALFORMED_REPLY) };
     let keys = keys.as_array().and_then(|keys| keys.iter().map(|key| key.as_bytes().cloned()).collect());
     Ok(Page { keys: keys.ok_or(MALFORMED_REPLY)?, next_hash: u32::try_from(*next_hash).ok() })

@@ -84,11 +84,8 @@ async fn get(
 async fn count(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call, keys: &Keys) -> Replied {
     let (is_write, count) = (call.access() != Access::Read, Cell::new(0));
     let run = async |part: &Keys| {
-        if is_write {
-            front.last_writes.vet(connection, part[0].0);
-            if connection.has_given_up() {
-                return Err(STALE);
-            }
+        if is_write && connection.has_given_up() {
+            return Err(STALE);
         }
         let more = run_keys(front, connection, call, part).await?.as_integer().ok_or(MALFORMED_REPLY)?;
         count.update(|count| count + more);

@@ -42,7 +42,7 @@ pub async fn dial(front: &Front, channel: &Channel, node: NodeId, address: &str)
         let send = try_join3(
             sending::send(front, channel, &stream),
             sending::vouch(front, channel),
-            sending::pulse(channel),
+            sending::pulse(front, channel),
         );
         let receive = try_join(
             receiving::receive(front, channel, node, &stream),

@@ -4,13 +4,13 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tenure_host::{Stream, now, prefetch, timeout};
+use tenure_host::{Stream, latest_reading, now, prefetch, timeout};
 use tenure_orders::gauge::Charge;
 use tenure_orders::link::{Reader, WINDOW_BYTES, long_bytes};
 use tenure_orders::wire::{self, Head, Notice, ToFront};
 use tenure_orders::{Answer, Answered, FREE_REPLY_BYTES, Failure, NodeId, PartitionId, Strip};
 
-use crate::channel::Channel;
+use crate::channel::{Channel, Reading};
 use crate::news::hear;
 use crate::operation::BriefRead;
 use crate::replies::{settle_forwarded, settle_gets, spell_out};
@@ -57,10 +57,11 @@ pub async fn receive(
             }
             ToFront::Reply { .. } => unreachable!("it is decoded as an answer"),
             ToFront::State { clock, arrivals } => {
-                channel.clock.set(clock);
-                if channel.arrivals.replace(arrivals) == 0 {
+                let readings = &mut *channel.readings.borrow_mut();
+                if readings.latest().arrivals == 0 {
                     channel.activity.notify();
                 }
+                readings.add(Reading { heard_at: latest_reading(), clock, arrivals });
             }
             ToFront::News(news) => hear(front, Some(node), *news),
             ToFront::Whose { id } => channel.notify(Notice::Client(channel.client_of(id).map(Box::new))),

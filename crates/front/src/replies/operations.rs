@@ -77,6 +77,10 @@ fn settle_without_reply(front: &Front, mut operation: Box<Operation>, answer: An
         }
         // S141. This node's own store has given it up, and so posts nothing.
         Answer::Unknown | Answer::Overtaken if operation.script().is_some() => None,
+        Answer::Overtaken if operation.tries_for_the_gone > 0 => {
+            operation.client().inspect(|client| client.disown());
+            None
+        }
         Answer::Overtaken
             if std::mem::replace(&mut operation.was_overtaken, true) && !front.config.is_gateway() =>
         {

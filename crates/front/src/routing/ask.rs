@@ -30,7 +30,7 @@ pub async fn ask_for(
     ask_in(front, client.session_id, slot, work, Some(client)).await
 }
 
-async fn ask_in(
+pub async fn ask_in(
     front: &Rc<Front>,
     session: u64,
     slot: u16,

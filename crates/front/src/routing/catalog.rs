@@ -18,7 +18,7 @@ use tenure_orders::{Step, Transaction, Work};
 use tenure_resp::{Request, Value, key_slot, parse_integer};
 use tenure_scripts::Functions;
 
-use super::{MALFORMED_REPLY, STALE, ask, ask_for};
+use super::{MALFORMED_REPLY, ask, ask_for};
 use crate::client::Connection;
 use crate::state::Front;
 use crate::state::catalog::{Catalog, VERSION, version_in};
@@ -167,9 +167,5 @@ async fn write(front: &Rc<Front>, client: Option<&Rc<Connection>>, work: Work) -
     let Some(client) = client.filter(|_| !hooks::sabotaged("S63.given_up")) else {
         return ask(front, slot(), work).await;
     };
-    front.last_writes.vet(client, slot());
-    if client.has_given_up() {
-        return Err(STALE);
-    }
     ask_for(front, client, slot(), work).await
 }

@@ -17,10 +17,10 @@ use tenure_host::spawn;
 
 use crate::state::Front;
 
-pub use ask::{MALFORMED_REPLY, ask, ask_as, ask_for, ask_with, probe};
+pub use ask::{MALFORMED_REPLY, ask, ask_as, ask_for, ask_in, ask_with, probe};
 pub use changes::{connect_to_watched_nodes, follow_presences, follow_routes};
 pub use destination::{is_expected_soon, moved, redirect, relay_for};
-pub use given_up::{STALE, is_given_up};
+pub use given_up::{HELD_FOR_THE_GONE, STALE, is_given_up, leaves_too_late};
 pub use relaying::{relay, submit_shared};
 pub use submit::{FULL_BATCH, note_batch_grown, submit, way_out};
 

@@ -16,7 +16,7 @@ use crate::commands;
 use crate::state::Front;
 
 /// A few hundred microseconds' work.
-const ACCEPTS_PER_TURN: usize = 16;
+pub(super) const ACCEPTS_PER_TURN: usize = 16;
 
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 pub(super) async fn next_connection(listener: &Listener) -> (Stream, IpAddr) {
@@ -47,7 +47,7 @@ pub async fn accept(front: &Rc<Front>, listener: Listener, port: Port) {
             let id =
                 front.counters.connections.get() * front.config.threads as u64 + front.config.thread as u64;
             let queued_since = if hooks::sabotaged("S145") { now() } else { listener.empty_at() };
-            let lateness = Lateness::new(queued_since, front.clients.pauses.clock_doubted_at.clone());
+            let lateness = Lateness::new(queued_since);
             let flight = front.clients.flight.clone();
             let connection = Rc::new(Connection::new(id, stream, address, port, lateness, flight));
             front.clients.connections.borrow_mut().insert(connection.id, connection.clone());
@@ -60,7 +60,7 @@ pub async fn accept(front: &Rc<Front>, listener: Listener, port: Port) {
 /// Runs the connection's timers, and tells when its socket takes more.
 async fn attend(front: Rc<Front>, connection: Rc<Connection>) {
     commands::log_out(&front, &connection);
-    // By then it is known whether the client has already hung up.
+    // S23: by then it is known whether the client has already hung up.
     next_turn().await;
     let weak = (Rc::downgrade(&front), Rc::downgrade(&connection));
     connection.on_readable(move || {
@@ -95,6 +95,7 @@ async fn attend(front: Rc<Front>, connection: Rc<Connection>) {
 fn expire(front: &Rc<Front>, connection: &Rc<Connection>, timer: Timer) {
     match timer {
         Timer::Backlog => backlog::prevent_deadlock(front, connection),
+        Timer::Stall => connection.backlog.stalled_at.set(Some(connection.backlog.awaited.get())),
         Timer::Retirement => retiring::go_on(front, connection),
     }
 }

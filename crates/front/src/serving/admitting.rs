@@ -6,7 +6,7 @@ use tenure_host::{TimeSlice, hooks, now, timeout};
 use tenure_resp::split_get;
 
 use super::reading::{REQUESTS_PER_VISIT, until_a_visit_may_begin, visit};
-use crate::client::{Connection, HALF_CLOSE};
+use crate::client::Connection;
 use crate::state::Front;
 use crate::{replies, routing};
 
@@ -20,6 +20,10 @@ pub(super) fn allowance(front: &Front, connection: &Rc<Connection>) -> usize {
     if front.entrance.door.borrow().is_narrowed() || is_forced {
         narrow_allowance(front, connection, is_forced)
     } else {
+        if connection.admission.is_waiting.get() {
+            // S146: the door has opened before its turn.
+            connection.lateness.note_kept_waiting();
+        }
         usize::MAX
     }
 }
@@ -59,9 +63,9 @@ pub(super) fn drop_requests(front: &Front, connection: &Rc<Connection>) {
     front.clients.end(connection);
 }
 
-/// M20. A new connection's hang-up is not judged before its first request, which may show it to be a half-close.
+/// M20. A new connection's hang-up is more likely a half-close.
 fn has_left(connection: &Connection) -> bool {
-    connection.has_hung_up() && connection.opened.elapsed() >= HALF_CLOSE && connection.has_given_up()
+    connection.has_hung_up() && connection.opened.elapsed() >= routing::HELD_FOR_THE_GONE
 }
 
 pub(super) async fn admit_those_waiting(front: Rc<Front>) {

@@ -3,6 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use tenure_host::hooks;
+
 use crate::client::backlog::STUCK_READ_AHEAD_BYTES;
 use crate::client::{Connection, Timer};
 use crate::replies;
@@ -11,6 +13,8 @@ use crate::state::Front;
 const CHECK: Duration = Duration::from_millis(250);
 /// Checks in a row with that much read and no reply taken, after which the pipeline is given up.
 const STUCK_CHECKS: u32 = 12;
+/// Two of these are well under the silence after which a hang-up is searched for.
+const STALL: Duration = Duration::from_millis(50);
 const TOO_LONG: &str = "ERR a pipeline is limited to 128 MiB while its replies are not read; \
                         this request and all after it were dropped";
 
@@ -21,9 +25,27 @@ pub(super) fn check(front: &Front, connection: &Rc<Connection>) {
         connection.backlog.sent.set(connection.output.borrow().sent_bytes());
         connection.set_timer(Timer::Backlog, CHECK);
     }
+    if connection.paused.get()
+        && connection.burst.has_write()
+        && connection.is_readable()
+        && !connection.timers.is_set(Timer::Stall)
+    {
+        connection.backlog.awaited.set(connection.output.borrow().first_awaited());
+        connection.set_timer(Timer::Stall, STALL);
+    }
     if connection.is_finished() {
         front.clients.want_write(connection);
     }
+}
+
+/// S301: its writes have been taken, and wait where no search holds them. Its client may time out meanwhile, and with no
+/// reply to draw a reset, the hang-up shows only once all that is ahead of it has been read.
+#[inline]
+pub(super) fn is_stalled(connection: &Connection) -> bool {
+    let output = connection.output.borrow();
+    connection.backlog.stalled_at.get() == Some(output.first_awaited())
+        && output.awaits_answers()
+        && !hooks::sabotaged("S301")
 }
 
 /// A slow reader only has to wait. One that reads nothing may itself be waiting, for its pipeline to be taken.

@@ -3,8 +3,6 @@
 //! A client that times out hangs up, sends the write again, and goes on to newer ones. The first copy may still be in
 //! its kernel, a proxy, or this node's socket. Whatever held it up also silenced its connection, and the hang-up is
 //! behind all that it sent.
-//!
-//! S292: on a node, the first write behind a half-close waits too, until the clock that excuses it has been checked.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,6 +20,8 @@ const AFTER_FEW_BYTES: Duration = Duration::from_micros(500);
 /// ...but after a loss it sends one full segment, and waits a round trip.
 const SPELL: Duration = Duration::from_millis(3);
 const SEGMENT_BYTES: usize = 1200;
+/// Pauses are rare, so after one even a socket with the smallest buffer is allowed for.
+pub(super) const SMALLEST_SOCKET_BYTES: usize = 4 << 10;
 
 /// For a sender that the front has caught up with: the gap that ends a search, and how long it may trickle on.
 const BRIEF: (Duration, Duration) = (SPELL, Duration::from_millis(50));
@@ -45,9 +45,7 @@ pub(super) fn holds(
     let has_followers = unread_bytes > 0 || connection.is_readable();
     let may_be_first = !was_parked && !connection.owes_replies();
     let wanted = connection.lateness.note_request(latest_reading(), may_be_first, has_followers);
-    let has_hung_up = connection.has_hung_up();
-    let may_wait = if has_hung_up { has_unchecked_excuse(front, connection) } else { wanted != Search::None };
-    if !may_wait {
+    if wanted == Search::None || connection.has_hung_up() {
         return false;
     }
     let was_kept = wanted == Search::ToTheEnd || front.is_waking();
@@ -63,10 +61,7 @@ pub(super) fn holds(
     connection.intake.set(Intake::AwaitingHangUp);
     let (front, connection) = (front.clone(), connection.clone());
     spawn(async move {
-        if has_hung_up {
-            front.check_clock().await;
-            connection.lateness.has_checked_clock.set(true);
-        } else if !was_kept && bytes < SEGMENT_BYTES && !connection.has_backlog_in_socket() {
+        if !was_kept && bytes < SEGMENT_BYTES && !connection.has_backlog_in_socket() {
             sleep(AFTER_FEW_BYTES).await;
         } else {
             search(&front, &connection, was_kept).await;
@@ -80,15 +75,6 @@ pub(super) fn holds(
         }
     });
     true
-}
-
-/// All of a gateway's writes are forwarded, and their owners have it check (S280, S290).
-#[cold]
-fn has_unchecked_excuse(front: &Front, connection: &Connection) -> bool {
-    !front.config.is_gateway()
-        && !connection.lateness.has_checked_clock.get()
-        && !connection.has_given_up()
-        && !hooks::sabotaged("S292")
 }
 
 fn may_write(connection: &Connection, call: &Call) -> bool {
@@ -111,7 +97,13 @@ fn may_be_overtaken(front: &Front, connection: &Connection, call: &Call) -> bool
     let slot =
         if call.key_count() > 0 { call.slot().ok() } else { connection.session.borrow().transaction.slot };
     let since = connection.lateness.silent_since.get();
-    slot.is_none_or(|slot| front.last_writes.has_another_since(connection, slot, since))
+    slot.is_none_or(|slot| {
+        front.sent_writes.has_other_in_slot_since(
+            (slot, front.layout.partition_of(slot)),
+            connection.session_id as u32,
+            since,
+        )
+    })
 }
 
 /// Reads ahead until a hang-up shows, or none can be waiting behind unread bytes. `was_kept`: see [`Search::ToTheEnd`].
@@ -141,7 +133,7 @@ pub(super) async fn search(front: &Front, connection: &Rc<Connection>, was_kept:
             if !was_kept || !is_behind || is_still_sending(front, connection) {
                 return;
             } else if !may_wait_for_room(front, connection, grown_at) {
-                return connection.disown();
+                return connection.lateness.suspect();
             }
             // Its sender has to get going again.
             began = now();
@@ -150,8 +142,9 @@ pub(super) async fn search(front: &Front, connection: &Rc<Connection>, was_kept:
             grown_at = now();
         }
         let has_caught_up = was_empty && !connection.is_readable() && brought < BACKLOG_BYTES;
+        let least_bytes = if front.is_waking() { SMALLEST_SOCKET_BYTES } else { BACKLOG_BYTES };
         let (gap, patience) =
-            if was_kept && connection.buffered_bytes() >= BACKLOG_BYTES { THOROUGH } else { BRIEF };
+            if was_kept && connection.buffered_bytes() >= least_bytes { THOROUGH } else { BRIEF };
         if has_caught_up && (grown_at.elapsed() >= gap || began.elapsed() >= patience)
             || hooks::sabotaged("S146")
         {

@@ -50,7 +50,7 @@ pub async fn read_requests(front: Rc<Front>, rotation: usize) {
             bytes += connection.input.borrow().bytes();
             group.push(connection);
         }
-        // S20: bytes that were read after a pause wait for the hang-ups that came with them.
+        // Bytes that were read after a pause wait for the hang-ups that came with them.
         now();
         for connection in group.drain(..) {
             until_a_visit_may_begin(&front, &time_slice).await;
@@ -110,7 +110,11 @@ pub(super) fn should_read_ahead(front: &Front, connection: &Connection) -> bool 
         clients.bytes() < clients.most_bytes / 16 * sixteenths || clients.search_turn.is_with(connection)
     };
     connection.should_read_ahead(|| {
-        if front.is_waking() { has_room(13) } else { connection.awaits_hang_up() && has_room(4) }
+        if front.is_waking() {
+            has_room(13)
+        } else {
+            (connection.awaits_hang_up() || backlog::is_stalled(connection)) && has_room(4)
+        }
     })
 }
 

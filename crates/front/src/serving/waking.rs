@@ -12,17 +12,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select};
-use tenure_host::{Instant, hooks, next_tick, now, sleep, spawn, timeout};
+use tenure_host::{Instant, hooks, next_tick, next_turn, now, sleep, spawn, timeout};
 
+use super::accepting::ACCEPTS_PER_TURN;
 use super::late;
 use crate::client::Connection;
-use crate::client::backlog::BACKLOG_BYTES;
 use crate::state::Front;
 
 /// Shorter than any pause that counts, so that it is overdue on waking.
 const LOOK: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Nothing is forwarded meanwhile. A client whose search takes longer is taken to have given up.
+/// Nothing is forwarded meanwhile. A client whose search takes longer is taken to have hung up.
 const LONGEST_SEARCH: Duration = Duration::from_secs(2);
 /// Time to read what the sockets hold.
 const SETTLING: Duration = Duration::from_millis(10);
@@ -69,9 +69,12 @@ async fn accept_waiting_callers(front: &Front) {
     let began = now();
     loop {
         let before = front.counters.connections.get();
-        sleep(SETTLING).await;
-        if front.counters.connections.get() == before || began.elapsed() >= PATIENCE {
-            return;
+        next_turn().await;
+        next_turn().await;
+        // Then every listener's queue has run dry. Later callers have not waited, and may never stop coming.
+        if front.counters.connections.get() - before < ACCEPTS_PER_TURN as u64 || began.elapsed() >= PATIENCE
+        {
+            return sleep(SETTLING).await;
         }
     }
 }
@@ -84,7 +87,7 @@ async fn look_for_hang_ups(front: &Rc<Front>) {
     }
     let search = async |connection: Rc<Connection>| {
         if timeout(LONGEST_SEARCH, late::search(front, &connection, true)).await.is_none() {
-            connection.disown();
+            connection.lateness.suspect();
         }
     };
     join_all(blocked_connections(front).into_iter().map(search)).await;
@@ -96,7 +99,10 @@ fn blocked_connections(front: &Front) -> Vec<Rc<Connection>> {
     let held = stalls.values().flat_map(|stall| &stall.held).filter_map(|it| it.client().cloned());
     let sent = Vec::from_iter(front.channels.peers().iter().flat_map(|channel| channel.writers()));
     let blocked = BTreeMap::from_iter(held.chain(sent).map(|it| (it.id, it)));
-    blocked.into_values().filter(|it| it.bytes() >= BACKLOG_BYTES || it.has_backlog_in_socket()).collect()
+    blocked
+        .into_values()
+        .filter(|it| it.bytes() + it.unread_bytes() as usize >= late::SMALLEST_SOCKET_BYTES)
+        .collect()
 }
 
 fn disown_what_waits(front: &Rc<Front>, since: Instant) {
@@ -110,6 +116,7 @@ fn disown_what_waits(front: &Rc<Front>, since: Instant) {
             || connection.is_readable()
         {
             connection.disown();
+            connection.retire();
         }
     }
 }

@@ -42,6 +42,10 @@ impl Channels {
         self.peers.borrow().values().cloned().collect()
     }
 
+    pub fn count(&self) -> usize {
+        self.peers.borrow().len()
+    }
+
     pub fn has_failed(&self, node: NodeId) -> bool {
         self.peers.borrow().get(&node).is_some_and(|channel| !channel.is_open())
     }

@@ -9,7 +9,6 @@ mod entrance;
 pub mod feeds;
 mod gateways;
 pub mod lanes;
-mod last_writes;
 pub mod maps;
 pub mod outbox;
 pub mod placement;
@@ -25,7 +24,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_host::{Instant, Signal, TimeSlice, now};
-use tenure_orders::{Layout, Order, Routes, Scratch, Work};
+use tenure_orders::{Layout, Order, RecentWrites, Routes, Scratch, Work};
 use tenure_resp::{Protocol, Reply};
 use tenure_users::Denial;
 
@@ -38,7 +37,6 @@ use self::entrance::Entrance;
 use self::feeds::Feeds;
 use self::gateways::Gateways;
 use self::lanes::Lanes;
-use self::last_writes::LastWrites;
 use self::maps::Maps;
 use self::outbox::Outbox;
 use self::placement::Placement;
@@ -69,7 +67,8 @@ pub struct Front {
     pub(crate) placement: Placement,
     pub(crate) entrance: Entrance,
     pub(crate) lanes: Lanes,
-    pub(crate) last_writes: LastWrites,
+    /// S23: the writes that have left on channels, by their connections.
+    pub(crate) sent_writes: RecentWrites,
     pub(crate) channels: Channels,
     pub(crate) doubts: Doubts,
     pub(crate) feeds: Feeds,
@@ -106,7 +105,7 @@ impl Front {
             placement: Placement::new(routes, partitions),
             entrance: Entrance::default(),
             lanes: Lanes::new(partitions),
-            last_writes: LastWrites::default(),
+            sent_writes: RecentWrites::new(config.layout.partitions),
             channels: Channels::new(),
             doubts: Doubts::default(),
             feeds: Feeds::default(),

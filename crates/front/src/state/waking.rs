@@ -44,13 +44,9 @@ impl Front {
         }
     }
 
-    /// S291: looks for such a pause now. Without an answer there may have been one.
+    /// Looks for such a pause now.
     pub(crate) async fn check_clock(&self) {
-        let began = now();
-        if self.backend.confirmed_time_us(CLOCK_PATIENCE).await.is_err() || began.elapsed() >= CLOCK_PATIENCE
-        {
-            self.clients.pauses.doubt_clock();
-        }
+        _ = self.backend.confirmed_time_us(CLOCK_PATIENCE).await;
         self.note_uncounted_pause();
     }
 

@@ -54,33 +54,20 @@ fn connections_are_shared_between_the_listeners_of_one_process() {
 }
 
 #[test]
-fn a_hang_up_behind_unread_bytes_may_be_as_old_as_they_are() {
+fn a_hang_up_in_this_turn_shows_to_one_who_looks() {
     let test = async {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let pass_turns = async || {
-            for _ in 0..3 {
-                next_turn().await;
-            }
-        };
-        for (room, may_be_old) in [(4, true), (64, false)] {
-            let near = Stream::connect(&listener.local_addr().unwrap().to_string()).unwrap();
-            let mut far = listener.accept().unwrap().0;
-            far.write_all(b"eight by").unwrap();
-            near.read(&mut BytesMut::with_capacity(room)).await.unwrap();
-            pass_turns().await;
-            let between = crate::turn();
-            pass_turns().await;
-            if !may_be_old {
-                assert_eq!(near.try_read(&mut BytesMut::with_capacity(room)).unwrap(), None);
-            }
-            pass_turns().await;
-            assert!(!near.may_have_hung_up_by(between));
-            drop(far);
-            while near.hung_up_at().is_none() {
-                next_turn().await;
-            }
-            assert_eq!(near.may_have_hung_up_by(between), may_be_old);
-        }
+        let near = Stream::connect(&listener.local_addr().unwrap().to_string()).unwrap();
+        let mut far = listener.accept().unwrap().0;
+        far.write_all(b"unread").unwrap();
+        next_turn().await;
+        near.look_for_hang_up();
+        assert!(!near.has_hung_up());
+        drop(far);
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        assert!(!near.has_hung_up());
+        near.look_for_hang_up();
+        assert!(near.has_hung_up());
     };
     block_on(test).unwrap();
 }

@@ -17,7 +17,7 @@ use tenure_verbs::Versions;
 
 pub use self::to_front::{ToFront, decode_to_front, put_to_front, split_reply};
 pub use self::to_owner::{
-    Notice, Permit, ToOwner, decode_to_owner, put_get, put_notice, put_order, split_get,
+    Notice, Permit, ToOwner, Witness, decode_to_owner, put_get, put_notice, put_order, split_get,
 };
 
 /// Only a front of version 6 is asked [whose](ToFront::Whose) an order is. Version 7 adds [lines](crate::moving).

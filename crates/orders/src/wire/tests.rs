@@ -56,7 +56,7 @@ fn to_owner() -> Vec<BytesMut> {
             (Protocol::Resp3, Some(Sending { sender: 1, number: 2, first_sent_ms: 3, is_repeat: true }));
         let order = Order { work, protocol, slot: 3, partition: 0, session: 4, generation: 2, sending };
         let permit =
-            order.writes().then_some(Permit { arrivals: 5, seen_at: Instant(6), young_until: Instant(7) });
+            order.writes().then_some(Permit { arrivals: 5, seen_at: Instant(6), witness: Witness::Done });
         ToOwner::Order { id: 1, order, permit }
     };
     let notices = [

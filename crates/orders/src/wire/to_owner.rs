@@ -3,7 +3,7 @@
 //! ```text
 //! order     id u32 | generation u32 | slot u16 | session u64 | RESP3? u8 | write? u8 | if so: sending | permit | work
 //! sending   sender u64 | number u64 | first sent u64 | repeat? u8
-//! permit    arrivals u64 | seen at u64 | young until u64
+//! permit    arrivals u64 | seen at u64 | witness u64
 //! notice    its fields, in order, with a flag as u8
 //! ```
 
@@ -24,15 +24,27 @@ const WORD: u8 = 67;
 const EVENTS: u8 = 68;
 const CLIENT: u8 = 69;
 
-/// What a front says of a write as it leaves. Its times are by the owner's clock.
+/// What a front says of a write as it leaves.
 #[derive(Clone, Copy, Default)]
 pub struct Permit {
-    /// The owner's count of partitions that have arrived, as the front last heard it. With zero, the write never runs.
+    /// The owner's count of partitions that have arrived, as the front has heard it. With zero, the write never runs.
     pub arrivals: u64,
-    /// Its client had not given up by then...
+    /// A reading of the owner's clock, after which the write's client was seen connected.
     pub seen_at: Instant,
-    /// ...and seems unable to time out before this.
-    pub young_until: Instant,
+    pub witness: Witness,
+}
+
+/// What the front can add if it is asked. Up to 0.5.0 this was a time until which the write was young, which small numbers
+/// never are.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Witness {
+    /// It is of such a release, and its client may have hung up just before `seen_at`.
+    #[default]
+    Careless = 0,
+    /// It may see the client again.
+    Watching = 1,
+    /// The client has hung up, so it will not.
+    Done = 2,
 }
 
 /// From a front, beside its orders.
@@ -138,7 +150,7 @@ pub fn put_order(output: &mut BytesMut, id: u32, order: &Order, work: &Work, per
         if let Some((sending, permit)) = write {
             put_words(output, [sending.sender, sending.number, sending.first_sent_ms]);
             output.put_u8(sending.is_repeat.into());
-            put_words(output, [permit.arrivals, permit.seen_at.0, permit.young_until.0]);
+            put_words(output, [permit.arrivals, permit.seen_at.0, permit.witness as u64]);
         }
         encode_work(work, output)
     });
@@ -207,7 +219,11 @@ fn decode_order(kind: u8, mut body: BytesMut, layout: Layout) -> Result<ToOwner,
         permit = Some(Permit {
             arrivals: body.try_get_u64_le()?,
             seen_at: Instant(body.try_get_u64_le()?),
-            young_until: Instant(body.try_get_u64_le()?),
+            witness: match body.try_get_u64_le()? {
+                1 => Witness::Watching,
+                2 => Witness::Done,
+                _ => Witness::Careless,
+            },
         });
     }
     let Ok(work) = decode_work(kind, body) else { return Ok(ToOwner::Unsound { id }) };

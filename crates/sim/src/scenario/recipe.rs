@@ -330,10 +330,9 @@ impl Recipe {
             "S10.return" => Recipe::Drill(Drill::ManySmallDeletes),
             "S17" | "S17.count" | "S17.listed" => Recipe::Drill(Drill::SharedNames),
             "S18" | "S18.floor" | "S18.loose" | "S18.undone" => Recipe::Drill(Drill::Repeats),
-            "S20" | "S20.age" | "S22" | "S20.later" | "S22.young" | "S145" | "S146" => {
+            "S20" | "S22" | "S22.gone" | "S145" | "S146" | "S280" | "S290" | "S301" => {
                 Recipe::Drill(Drill::GivenUpWrites)
             }
-            "S280" | "S290" | "S291" | "S292" => Recipe::Drill(Drill::GivenUpWrites),
             "S23" | "S24" | "S25" => Recipe::Drill(Drill::BehindAGateway),
             "S25.wait" | "S25.long" => Recipe::Drill(Drill::UncarriedReads),
             "S41" | "M41" => Recipe::Drill(Drill::Relays),

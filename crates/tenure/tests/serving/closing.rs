@@ -2,6 +2,8 @@
 
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
+use std::thread;
+use std::time::Duration;
 
 use tempfile::TempDir;
 use tenure_fleet::{Gateway, NodeId, Port};
@@ -21,7 +23,7 @@ fn a_client_may_still_send_when_its_last_reply_has_come() {
     for cause in ["an operator", "a gap in messages", "a stop"] {
         // The socket is kept for only a few seconds after its last use, so the client goes on sending.
         let (mut stream, mut replies) = (UnixStream::connect(&path).unwrap(), Vec::new());
-        stream.set_read_timeout(Some(std::time::Duration::from_millis(300))).unwrap();
+        stream.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
         let listening = if cause == "a gap in messages" { "PSUBSCRIBE *" } else { "PING" };
         stream.write_all(&encode(&["HELLO 3", listening, "CLIENT SETNAME it", "ECHO ready"])).unwrap();
         eventually("it is ready", || {
@@ -77,4 +79,28 @@ fn subscribers_are_a_type_of_their_own() {
         assert_eq!(admin.call(&format!("CLIENT KILL NAME it TYPE {kind}")), Value::Integer(1));
         assert!(wire.is_closed());
     }
+}
+
+/// S300. A read that a write of its slot follows cannot be put off.
+#[test]
+fn full_buffers_cost_a_slow_client_its_long_replies_and_not_those_of_its_writes() {
+    const READS: usize = 24;
+    let cluster = Cluster::start(1, 1);
+    let mut observer = cluster.connect(0);
+    assert_eq!(observer.call(&format!("SET {{t}}large {}", "x".repeat(1 << 20))), ok());
+    let pipeline = [&["INCR {t}count"][..], &["GETRANGE {t}large 1 -1"; READS], &["INCR {t}count"]].concat();
+    eventually("the buffers fill", || {
+        let mut wires = Vec::from_iter((0..32).map(|_| cluster.connect(0)));
+        wires.iter_mut().for_each(|wire| wire.stream.write_all(&encode(&pipeline)).unwrap());
+        thread::sleep(Duration::from_secs(3));
+        let count_dropped = |mut wire: Wire| {
+            assert!(wire.receive().unwrap().as_integer().is_some());
+            let dropped =
+                (0..READS).filter(|_| error_code(&wire.receive().unwrap()) == Some("UNKNOWN")).count();
+            assert!(wire.receive().unwrap().as_integer().is_some());
+            dropped
+        };
+        wires.into_iter().map(count_dropped).sum::<usize>() > 0
+    });
+    assert_eq!(observer.counter("evicted_clients"), 0);
 }

@@ -4,8 +4,7 @@ use std::io::{Read, Write};
 
 use bytes::{Bytes, BytesMut};
 use tenure_commands::Call;
-use tenure_host::Instant;
-use tenure_orders::wire::{self, Notice, Permit, ToFront};
+use tenure_orders::wire::{self, Notice, Permit, ToFront, Witness};
 use tenure_orders::{Answer, Escorted, Order, Sending, Work};
 use tenure_resp::{Protocol, Request, key_slot, write_request};
 
@@ -40,7 +39,7 @@ fn answer_to(cluster: &Cluster, version: &str, sending: Sending, write: &[&str])
         stream.read_exact(&mut body).unwrap();
         match wire::decode_to_front(body).unwrap() {
             ToFront::State { clock, arrivals } => {
-                let permit = Some(Permit { arrivals, seen_at: clock, young_until: Instant(u64::MAX) });
+                let permit = Some(Permit { arrivals, seen_at: clock, witness: Witness::Careless });
                 unsent.take().iter().for_each(|it| wire::put_order(&mut output, 0, it, &it.work, permit));
             }
             ToFront::Doubt { .. } => wire::put_notice(&mut output, &Notice::Word { is_wanted: true }),

@@ -1,6 +1,7 @@
 //! A request that somebody gave up on never runs late, and no node makes a client send again what has run.
 
 mod bursts;
+mod half_closes;
 mod late;
 mod repeats;
 mod seen_hang_ups;
@@ -163,7 +164,7 @@ fn a_write_that_is_said_to_have_ended_is_not_still_being_saved() {
         assert_eq!(for_each_key(&mut Wire::connect(port), "SET k# old"), vec![ok(); KEYS]);
         // Each has a connection to itself, so that no reply waits for another.
         let mut wires = Vec::from_iter((0..KEYS).map(|_| Wire::connect(port)));
-        // After this silence any hang-up is a time-out, so no write is sent again.
+        // A new channel cannot vouch for a client that has hung up, so no write is sent again.
         thread::sleep(Duration::from_millis(200));
         cluster.fleet.freeze(slow).unwrap();
         for (key, wire) in wires.iter_mut().enumerate() {
@@ -242,7 +243,10 @@ fn a_flush_whose_client_has_hung_up_does_not_send_its_deletes_again() {
 
 #[test]
 fn a_client_that_closes_its_half_at_once_has_its_write_forwarded_on_a_quiet_channel() {
-    let (_cluster, port, _link) = gateway();
+    let (cluster, port, _link) = gateway();
+    // The port must have heard of each partition's arrival, which counts as a write.
+    cluster.await_plan();
+    assert_eq!(for_each_key(&mut Wire::connect(port), "SET k# first"), vec![ok(); 256]);
     for round in 0..4 {
         thread::sleep(Duration::from_millis(300));
         let mut wire = Wire::connect(port);

@@ -344,7 +344,7 @@ fn keys_that_a_pool_has_listed_can_be_deleted_on_any_of_its_connections() {
 }
 
 #[test]
-fn a_long_flush_stops_if_a_hang_up_came_with_it() {
+fn a_long_flush_that_came_with_a_hang_up_deletes_nothing_that_is_written_afterwards() {
     let cluster = Cluster::start_with(|config| {
         (config.compute_nodes, config.init_flags) = (1, vec!["--partitions=16".to_owned()]);
         config.memory_flags = vec!["--delay=10ms".to_owned()];
@@ -358,9 +358,11 @@ fn a_long_flush_stops_if_a_hang_up_came_with_it() {
     socket2::SockRef::from(&wire.stream).set_tcp_cork(true).unwrap();
     wire.stream.write_all(b"FLUSHALL\r\n").unwrap();
     wire.stream.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(insist(&mut other, &format!("MSET{pairs}")), ok());
     let reply = wire.receive().unwrap();
-    assert!(matches!(&reply, Value::Error(text) if text.starts_with(b"ERR the flush stopped")), "{reply:?}");
-    assert_ne!(insist(&mut other, "DBSIZE"), Value::Integer(0));
+    let has_stopped = matches!(&reply, Value::Error(text) if text.starts_with(b"ERR the flush stopped"));
+    assert!(has_stopped || reply == ok(), "{reply:?}");
+    assert_eq!(insist(&mut other, "DBSIZE"), Value::Integer(KEYS as i64));
     assert_eq!(other.call("FLUSHALL"), ok());
 }
 

@@ -1,4 +1,4 @@
-//! Drills of S20 to S22, S145, S146 and S290 to S292. A scripted client writes one key through a node that does not own it.
+//! Drills of S20 to S23, S145, S146, S280, S290 and S301. A scripted client writes one key through a node that does not own it.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -88,7 +88,79 @@ pub async fn give_up_and_write_again(cluster: &Rc<Cluster>) -> Result<(), String
     time_out_as_a_write_is_forwarded(&script).await?;
     time_out_on_a_slow_link(&script).await?;
     time_out_at_a_suspended_gateway(&script).await?;
-    time_out_at_a_suspended_owner(&script).await
+    hang_up_behind_what_waits_for_a_write(&script).await?;
+    hang_up_behind_a_backlog_at_a_suspended_gateway(&script).await?;
+    time_out_behind_other_callers(&script).await?;
+    time_out_at_a_suspended_owner(&script).await?;
+    close_just_before_a_takeover(&script).await
+}
+
+/// A write, a request that waits for its answer, and more behind that than the front's socket takes.
+async fn send_a_backlog(script: &Script, front: &Process, port: &str) -> Result<(), String> {
+    let padding = format!("EXISTS {}\r\n", "x".repeat(1000));
+    let padding = padding.repeat(40 + 2 * script.cluster.world.network.weather.window_bytes / padding.len());
+    send_and_close(front, port, &["SET key old\r\nTIME\r\n", &padding], Duration::from_millis(3)).await
+}
+
+async fn hang_up_behind_what_waits_for_a_write(script: &Script) -> Result<(), String> {
+    let (world, front) = (&script.cluster.world, &script.front);
+    script.insist(front, "SET key first").await?;
+    world.network.stall_connections(world, front.machine, script.owner.machine, TIME_OUT * 8);
+    let write_again = async {
+        sleep(TIME_OUT).await;
+        script.write_for_good("stalled", TIME_OUT * 15).await
+    };
+    let (sent, kept) = join(send_a_backlog(script, front, Client::ANY_KEY_PORT), write_again).await;
+    sent.and(kept)
+}
+
+/// By its own clock, the gateway has no cause to search.
+async fn hang_up_behind_a_backlog_at_a_suspended_gateway(script: &Script) -> Result<(), String> {
+    let gateway = script.cluster.start_gateway(script.cluster.new_machine());
+    sleep(TIME_OUT * 7).await;
+    gateway.suspend(&script.cluster.world, TIME_OUT * 3);
+    let write_again = async {
+        sleep(TIME_OUT).await;
+        script.write_for_good("unaware", TIME_OUT * 15).await
+    };
+    let (sent, kept) = join(send_a_backlog(script, &gateway, Client::GATEWAY_PORT), write_again).await;
+    sent.and(kept)
+}
+
+/// So many wait in the listener's queue that the later write has run before the earlier one's connection is accepted.
+async fn time_out_behind_other_callers(script: &Script) -> Result<(), String> {
+    let (world, owner, mut later) = (&script.cluster.world, &script.owner, script.client(PATIENCE));
+    send(&mut later, owner, &["SET key first"]).await;
+    [owner, &script.front].iter().for_each(|node| node.suspend(world, TIME_OUT * 3));
+    let address = format!("{}{}", owner.machine.ip(), Client::ANY_KEY_PORT);
+    let _others = Vec::from_iter((0..200).map(|_| Stream::connect(&address)));
+    sleep(TIME_OUT / 4).await;
+    send_and_close(owner, Client::ANY_KEY_PORT, &["SET key old\r\n"], TIME_OUT).await?;
+    let reply = send(&mut later, owner, &["SET key accepted"]).await;
+    sleep(TIME_OUT * 3).await;
+    match (&reply[..], script.insist(owner, "GET key").await?) {
+        ([Value::Status(_)], found) if found.as_text() != Some("accepted") => {
+            Err(format!("a write from the listener's queue left {found:?}"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The write waits behind a slow command until its own node has the partition, which knows nothing of the later one.
+async fn close_just_before_a_takeover(script: &Script) -> Result<(), String> {
+    let (world, front) = (&script.cluster.world, &script.front);
+    // After their pause either may have the partition.
+    script.insist(&script.owner, "SET key first").await?;
+    world.network.stall_connections(world, front.machine, script.owner.machine, PATIENCE);
+    send_and_close(front, Client::ANY_KEY_PORT, &["DBSIZE\r\nSET key old\r\n"], Duration::ZERO).await?;
+    sleep(TIME_OUT / 4).await;
+    script.insist(&script.owner, "SET key inherited").await?;
+    script.owner.kill(world, Death::Kill);
+    sleep(PATIENCE / 2).await;
+    match script.insist(front, "GET key").await? {
+        found if found.as_text() == Some("inherited") => Ok(()),
+        found => Err(format!("an heir ran a write that had been given up, and left {found:?}")),
+    }
 }
 
 /// The owner has never heard this gateway, and so has not heard it fall silent.
@@ -159,7 +231,7 @@ async fn time_out_as_a_write_is_forwarded(script: &Script) -> Result<(), String>
     script.write_for_good("overtaking", TIME_OUT).await
 }
 
-/// The hang-up comes at once, so only the write's age tells it from a half-close.
+/// The hang-up comes at once, as a half-close does.
 async fn close_behind_a_slow_command(script: &Script) -> Result<(), String> {
     let (world, front) = (&script.cluster.world, &script.front);
     script.insist(front, "SET key first").await?;

@@ -49,6 +49,7 @@ fn a_write_after_a_silence_waits_for_a_hang_up_that_comes_separately() {
     let cluster = Cluster::start(1, 1);
     let (mut wires, long) = (Vec::from_iter((0..32).map(|_| cluster.connect(0))), "x".repeat(2000));
     wires.iter_mut().for_each(|wire| assert_eq!(wire.call("PING"), status("PONG")));
+    assert_eq!(for_each_key(&mut cluster.connect(0), "SET # new"), vec![ok(); 256]);
     thread::sleep(Duration::from_millis(200));
     let mut prompt = 0;
     for (key, mut wire) in wires.into_iter().enumerate() {
@@ -66,11 +67,11 @@ fn a_write_after_a_silence_waits_for_a_hang_up_that_comes_separately() {
 
 /// The write is taken with all before it answered, as if it began a pipeline and the hang-up were a half-close.
 #[test]
-fn a_write_that_came_behind_a_slow_command_is_as_old_as_that() {
+fn a_write_that_came_behind_a_slow_command_does_not_undo_one_that_passed_it() {
     let mut cluster = Cluster::start(1, 1);
     let gateway = crate::gateway::start_gateway(&mut cluster, &[]);
-    let mut is_refused = || {
-        let mut wire = Wire::connect(gateway.address());
+    for _ in 0..5 {
+        let [mut wire, mut other] = [(); 2].map(|()| Wire::connect(gateway.address()));
         wire.call("DBSIZE");
         cluster.fleet.freeze(NodeId::Compute(0)).unwrap();
         for (command, pause_ms) in [("DBSIZE", 10), ("SET k old", 45)] {
@@ -78,31 +79,32 @@ fn a_write_that_came_behind_a_slow_command_is_as_old_as_that() {
             thread::sleep(Duration::from_millis(pause_ms));
         }
         wire.stream.shutdown(Shutdown::Write).unwrap();
+        other.stream.write_all(&encode(&["SET k new"])).unwrap();
         cluster.fleet.thaw(NodeId::Compute(0)).unwrap();
-        std::iter::from_fn(|| wire.receive().ok()).all(|reply| reply != ok())
-    };
-    // A gateway that was starved for a moment finds the requests and the hang-up together.
-    eventually("five in a row are refused", || (0..5).all(|_| is_refused()));
+        assert_eq!(other.receive().unwrap(), ok());
+        while wire.receive().is_ok() {}
+        assert_eq!(other.call("GET k"), bulk("new"));
+    }
 }
 
+/// S301. The write has left, so no search holds it, and no reply is sent that would draw a reset.
 #[test]
-fn no_pipeline_outlasts_a_stall_of_the_pool_once_it_has_been_half_closed() {
-    let mut cluster = Cluster::start(1, 1);
-    cluster.await_plan();
-    let memory = Vec::from_iter(cluster.fleet.ids().filter(|node| !node.is_compute()));
-    let pipeline = encode(&Vec::from_iter((0..1500).map(|key| format!("SET {key} 1"))));
-    // A close looks like the first, and a time-out of 200 ms like the second if the node was 120 ms late.
-    for hang_up_ms in [0, 80, 250] {
-        memory.iter().for_each(|&node| cluster.fleet.freeze(node).unwrap());
-        let mut wire = cluster.connect(0);
-        wire.stream.write_all(&pipeline).unwrap();
-        thread::sleep(Duration::from_millis(hang_up_ms));
-        wire.stream.shutdown(Shutdown::Write).unwrap();
-        thread::sleep(Duration::from_millis(350 - hang_up_ms));
-        memory.iter().for_each(|&node| cluster.fleet.thaw(node).unwrap());
-        let applied = (0..1500).map_while(|_| wire.receive().ok()).filter(|reply| *reply == ok()).count();
-        assert!(applied < 1500, "{applied} were applied");
-    }
+fn a_hang_up_is_found_behind_megabytes_that_wait_for_a_forwarded_write() {
+    let (cluster, port, link) = gateway();
+    let (key, mut direct, mut wire) = (key_beyond_link(&cluster), cluster.connect(2), Wire::connect(port));
+    assert_eq!(wire.call(&format!("SET {key} first")), ok());
+    *link.stalls_at.lock().unwrap() = Some(b"delayed");
+    wire.stream.write_all(&encode(&[&format!("SET {key} delayed"), "TIME"])).unwrap();
+    eventually("the link stalls", || link.stalled.load(SeqCst) > 0);
+    *link.stalls_at.lock().unwrap() = None;
+    wire.stream.set_write_timeout(Some(Duration::from_millis(400))).unwrap();
+    _ = wire.stream.write_all(&encode(&vec![format!("EXISTS {}", "x".repeat(1000)); 12_000]));
+    wire.stream.shutdown(Shutdown::Write).unwrap();
+    thread::sleep(Duration::from_millis(400));
+    assert_eq!(direct.call(&format!("SET {key} new")), ok());
+    link.deliver_and_go_on();
+    wire.receive().unwrap();
+    assert_eq!(direct.call(&format!("GET {key}")), bulk("new"));
 }
 
 /// How a front's word on a doubted write begins.

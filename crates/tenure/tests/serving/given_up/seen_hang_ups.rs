@@ -1,4 +1,4 @@
-//! Once a node has seen a hang-up that is no half-close, no further write of that connection starts.
+//! Once a node has seen a hang-up, no write of that connection starts behind another's write of its key.
 
 use std::io::Write;
 use std::net::Shutdown;
@@ -55,11 +55,14 @@ fn a_flush_stops_at_a_hang_up_that_comes_after_60_ms() {
 
 /// A slow network gives the same bytes at the same times, for one pipeline whose client has timed out.
 #[test]
-fn a_half_close_is_timed_from_the_connections_first_request() {
+fn a_hang_up_may_be_as_old_as_its_connection() {
     let cluster = Cluster::start(1, 1);
     let mut wire = cluster.connect(0);
-    for _ in 0..3 {
+    for round in 0..3 {
         assert_eq!(wire.call("PING"), status("PONG"));
+        if round == 0 {
+            cluster.connect(0).call("DEL k");
+        }
         thread::sleep(Duration::from_millis(50));
     }
     socket2::SockRef::from(&wire.stream).set_tcp_cork(true).unwrap();

@@ -1,11 +1,12 @@
-//! S22: which orders can write the same key. An order **leaves** marks, and **meets** those of every order that it must
+//! S23: which orders can write the same key. An order **leaves** marks, and **meets** those of every order that it must
 //! not pass or undo. A script may write any key of its slot (S33), and a flush any key of the partition that it scans.
 
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
-use tenure_orders::{Listing, Order, PartitionId, Work};
 use tenure_resp::key_slot;
+
+use crate::{Listing, Order, PartitionId, Work};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Mark {
