@@ -16,6 +16,8 @@ Nobody had checked that against the library. redis-rs 1.8.6 routes a command tha
 So a pipeline's channel is in the slot of its keys, or the library refuses the pipeline itself. That is just the case of `SPUBLISH`, which S120 had mended, and the fix deletes the test for which of the two it is.
 [The bug's file](bugs/B442-redis-rs-resends-pipeline.md) has the figures. That Valkey Cluster does the same had been taken for support, but it shows only that Valkey has no such rule.
 
+Two more fell after 0.5.0, to [the order of events](giving-up-by-order.md): that a time-out is 200 ms or more, and that some memory node is on another machine than a paused one.
+
 ## Clients
 
 | Bug | The correct twin | The attempt | Why it fails |
