@@ -29,6 +29,20 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B792](B792-relief-never-rests.md) | On uneven machines, partitions move all the time | Not traced |
 | [B793](B793-handover-reports-damage.md) | A handover that meets a takeover logs damage | Not traced |
 | [B794](B794-probes-count-as-misses.md) | `keyspace_misses` counts reads that no client sent | Known from the code |
+| [B1000](B1000-busy-connection-stays-refused.md) | After an outage, a gateway refuses the writes of a shared connection for as long as it stays busy | Traced by the code |
+| [B1001](B1001-open-write-bars-healthy-keys.md) | After one `UNKNOWN`, a connection's commands over several slots are refused until that outage ends | Traced by the code |
+| [B1002](B1002-word-waits-behind-long-order.md) | On a narrow link that carries values of megabytes, a gateway's contended write is never answered | Traced by the code |
+| [B1004](B1004-slow-write-stops-other-partitions.md) | A write that takes seconds makes its gateway's writes to other partitions of that node wait, and fail | Traced by the code |
+| [B1005](B1005-waiting-writes-stop-a-channel.md) | Megabytes of writes that wait for a slow script stop all of a gateway's requests to that node | Traced by the code |
+| [B1006](B1006-long-reads-restart-a-script.md) | Others' pipelines of a long read and a write make a gateway's slow script begin again, until it is refused | Traced by the code |
+| [B1007](B1007-closed-lane-waits-for-one-write.md) | One such pipeline stops a gateway's whole partition until a slow script there has ended | Traced by the code |
+| [B1020](B1020-counted-message-is-dropped.md) | `PUBLISH` can count a subscriber that is unsubscribing, and never gets the message | Traced by the code |
+| [B1021](B1021-transaction-of-calls-deposes-node.md) | A transaction of 40,000 `FCALL`s among 128 libraries gets its node taken over | Traced by the code |
+| [B1022](B1022-loaded-database-refuses-writes.md) | Loading a numbered database over a distant pool can get `TRYAGAIN` | Traced by the code |
+| [B1023](B1023-oversized-deletion-deletes.md) | A `DEL` over several slots deletes the others, though one name is over the limit | Traced by the code |
+| [B1024](B1024-largest-field-is-refused.md) | A hash's field holds up to 12 bytes less than 4 MiB | Traced by the code |
+| [B1025](B1025-revoked-gateway-keeps-its-access.md) | A gateway keeps its access after its user is switched off | Traced by the code |
+| [B1027](B1027-blocked-group-name-stops-front.md) | A blocking `XREADGROUP` of thousands of streams, with a group's name of megabytes, stops its node for seconds | Traced by the code |
 
 ## Partly fixed
 
@@ -310,6 +324,12 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B753](B753-straddling-poll-hides-pause.md) | A poll that straddled a pause hid it |
 | [B754](B754-woken-node-tells-its-gateway.md) | A woken node told its gateway that no time had passed |
 | [No number](long-reply-is-copied-in-one-turn.md) | A write's long reply is copied in one turn |
+| [B1026](B1026-advised-time-outs-lose-jobs.md) | The manual's time-outs made blocking pops lose jobs |
+| [B1040](B1040-overlapping-exports-cut-a-list.md) | Two exports at once left part of a collection |
+| [B1041](B1041-stopped-export-leaves-a-copy.md) | An interrupted export left a key for good |
+| [B1042](B1042-import-from-redis-6-extends-deadlines.md) | An import from Redis 6 lengthened lifetimes |
+| [B1043](B1043-export-refuses-a-trimmed-stream.md) | A stream with trimmed pending entries stopped every export |
+| [B1044](B1044-import-misses-its-first-eviction.md) | An import made its source evict a key, and exited 0 |
 
 ## What the fixes still lack
 
