@@ -292,6 +292,11 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B967](B967-slow-link-stops-the-archive.md) | A slow link stopped the archive, or a follower |
 | [B968](B968-folder-markers-hide-the-newest-commit.md) | Objects for folders hid the newest commit |
 | [B979](B979-overwrite-forgets-the-delay.md) | `--overwrite` forgot the delay |
+| [B929](B929-standby-shows-parts-of-transactions.md) | The standby showed parts of transactions |
+| [B965](B965-followers-stop-at-a-loaded-collection.md) | Loading a large collection stopped the followers |
+| [B966](B966-standby-leaks-staged-copies.md) | The standby filled its pool with hidden copies |
+| [B970](B970-one-bad-node-stops-the-tools.md) | One bad node stopped every tool |
+| [B1048](B1048-lower-keep-hurries-a-delayed-standby.md) | Lowering `--keep` hurried a delayed standby |
 | [B520](B520-gathered-replies-have-no-limit.md) | `MGET` over several slots has no limit on memory |
 | [B521](B521-one-address-of-a-name.md) | Only one address of a name was tried |
 | [B522](B522-unusable-memory-node-stays-ready.md) | A memory node that nobody could use stayed ready |

@@ -8,7 +8,7 @@
 //!
 //! A search [at a commit's end](Search::at_end_of) is one for a second after all its batches.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -18,6 +18,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 use tenure_host::hooks;
+use tenure_resp::key_slot;
 
 use crate::fate::Evidence;
 use crate::format::{Base, Pack, append};
@@ -84,7 +85,7 @@ struct Located {
 pub enum Wanted<'a> {
     /// These are in order.
     OfPartitions(&'a [u16]),
-    /// Those that have pages, in every partition that is not in a gap.
+    /// Those that have pages, and all pages, in every partition that is not in a gap.
     WithPages,
 }
 
@@ -102,6 +103,8 @@ pub struct Search<'a> {
     /// `None` for a partition that is not wanted.
     bases: Vec<Option<Base>>,
     suspects_heads: bool,
+    /// H18: for a copy.
+    is_by_slot: bool,
     coverage: Coverage,
     is_after_loss: bool,
     /// By partition: changes since the second may be missing.
@@ -126,7 +129,7 @@ impl<'a> Search<'a> {
         Ok(Search { coverage: newest.coverage.clone(), ..search })
     }
 
-    /// `commit` is [kept](Archive::kept_commit). Only [`Self::finish`] is left to do.
+    /// `commit` is [kept](Archive::kept_commit). Only [`Self::finish`] is left to do, which gives the keys by slot.
     pub fn at_end_of(
         archive: &'a Archive,
         commit: &Commit,
@@ -151,7 +154,13 @@ impl<'a> Search<'a> {
         let suspects_heads = matches!(wanted, Wanted::WithPages);
         let search =
             Search::with(archive, commit.numbers_from(first), Second(u32::MAX), matches, jobs, progress);
-        Ok(Search { has_gap: vec![!suspects_heads; bases.len()], bases, suspects_heads, ..search })
+        Ok(Search {
+            has_gap: vec![!suspects_heads; bases.len()],
+            bases,
+            suspects_heads,
+            is_by_slot: true,
+            ..search
+        })
     }
 
     fn with(
@@ -171,6 +180,7 @@ impl<'a> Search<'a> {
             commits,
             bases: Vec::new(),
             suspects_heads: false,
+            is_by_slot: false,
             coverage: Coverage::default(),
             is_after_loss: false,
             has_gap: vec![false; archive.partitions().into()],
@@ -327,7 +337,7 @@ impl<'a> Search<'a> {
         let mut last = None;
         while let Some(record) = values.next_with(&[])? {
             let mut rest = &record[..];
-            let (partition, _collection) = (rest.get_u16(), rest.get_u64());
+            let (partition, _slot, _collection) = (rest.get_u16(), rest.get_u16(), rest.get_u64());
             let subject = take_subject(&mut rest);
             let role;
             (role, rest) = postcard::take_from_bytes(rest)?;
@@ -397,7 +407,7 @@ impl<'a> Search<'a> {
 
     /// Step 4. Keys that were absent go straight to `values`. Returns the others by their places, and how many there are.
     fn choose(&self, mut notes: Sorted, values: &Mutex<Sorter>) -> Result<(Sorted, u64)> {
-        let (wanted, mut count, mut collections) = (Mutex::default(), 0, HashSet::<u64>::new());
+        let (wanted, mut count, mut collections) = (Mutex::default(), 0, HashMap::<u64, u16>::new());
         let mut last_partition = 0;
         while let Some(first) = notes.next_with(&[])? {
             let mut rest = &first[..];
@@ -434,15 +444,24 @@ impl<'a> Search<'a> {
                 Subject::Key(_) if self.is_after_loss || has_gap || is_absent.is_some() => {
                     then.and_then(|it| it.spot.held.collection)
                 }
-                Subject::Page { collection, .. } if then.is_some() && collections.contains(&collection) => {
+                // H51: a collection that is being loaded has no head in the archive yet.
+                Subject::Page { collection, .. }
+                    if then.is_some() && (self.suspects_heads || collections.contains_key(&collection)) =>
+                {
                     Some(collection)
                 }
                 _ => continue,
             };
-            collections.extend(collection);
+            let slot = match subject {
+                _ if !self.is_by_slot => 0,
+                Subject::Key(key) => key_slot(key),
+                Subject::Page { collection, .. } => collections.get(&collection).copied().unwrap_or(0),
+            };
+            collections.extend(collection.map(|collection| (collection, slot)));
             let mut want = |role: Role, located: Option<Located>| {
                 let mut head = Vec::new();
                 head.put_u16(partition);
+                head.put_u16(slot);
                 head.put_u64(collection.unwrap_or(0));
                 put_subject(&mut head, subject);
                 append(&mut head, &role);

@@ -80,9 +80,11 @@ impl Database {
     }
 
     /// The database whose users and flushes reach a stored key. For the cluster's own that is 0, and for the catalog none.
+    /// H45: nor has the mark of a promotion one.
     pub fn in_charge_of(stored: &[u8]) -> Option<Database> {
         match Database::of(stored).0 {
-            Database::SYSTEM => (stored != CATALOG).then_some(Database::MAIN),
+            Database::SYSTEM => (stored != CATALOG && StandbyKey::of(stored) != Some(StandbyKey::Promoted))
+                .then_some(Database::MAIN),
             database => Some(database),
         }
     }
@@ -139,6 +141,33 @@ impl Database {
             Database::SYSTEM => Some(key_slot(CATALOG)),
             _ => Some(key_slot(&self.stored(b""))),
         }
+    }
+}
+
+/// The cluster's own keys that `tenure standby` keeps. Their tags are from 1 to [`Database::COUNT`].
+#[derive(Clone, Copy, PartialEq)]
+pub enum StandbyKey {
+    State,
+    Target,
+    Promoted,
+}
+
+impl StandbyKey {
+    pub fn with_tag(self, tag: u8) -> Bytes {
+        let name = match self {
+            StandbyKey::State => "standby",
+            StandbyKey::Target => "standby-target",
+            StandbyKey::Promoted => "standby-promoted",
+        };
+        Database::own_key(tag.into(), name)
+    }
+
+    pub(crate) fn of(stored: &[u8]) -> Option<StandbyKey> {
+        let digits = stored.strip_prefix(OWN)?.split(|&byte| byte == b'}').next()?;
+        let tag = parse_integer(digits)?.try_into().ok().filter(|tag| (1..=Database::COUNT).contains(tag))?;
+        [StandbyKey::State, StandbyKey::Target, StandbyKey::Promoted]
+            .into_iter()
+            .find(|it| it.with_tag(tag) == stored)
     }
 }
 

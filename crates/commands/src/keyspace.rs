@@ -55,6 +55,10 @@ pub trait Keyspace {
     /// The deadline is in the future, and the value within `max_value_bytes`. The value may be a slice of the
     /// request's buffer.
     fn put(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>, value: Bytes);
+    /// As [`Self::put`], for one of a few short values that a full pool takes as it does a delete.
+    fn put_though_full(&mut self, key: usize, kind: u8, value: Bytes) {
+        self.put(key, kind, None, value);
+    }
     /// As [`Self::put`], with the bytes that the key has.
     fn renew(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>) {
         self.put(key, kind, deadline_ms, self.bytes(key));

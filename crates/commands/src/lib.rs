@@ -43,7 +43,7 @@ pub use call::{Call, Rejection, quote};
 pub use categories::Categories;
 pub use command::{Access, Command, ServerCommand};
 pub use contents::Contents;
-pub use database::{Database, plain_name};
+pub use database::{Database, StandbyKey, plain_name};
 pub use describe::describe_commands;
 pub use double::double_text;
 pub use events::{Events, key_of_events};

@@ -163,6 +163,10 @@ impl<'a> Scope<'a> {
         self.keys.put(self.first + key, kind, deadline_ms, value);
     }
 
+    pub fn put_though_full(&mut self, key: usize, kind: u8, value: Bytes) {
+        self.keys.put_though_full(self.first + key, kind, value);
+    }
+
     pub fn renew(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>) {
         self.keys.renew(self.first + key, kind, deadline_ms);
     }

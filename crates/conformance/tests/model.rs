@@ -119,6 +119,8 @@ fn a_standbys_edits_are_made_all_or_not_at_all() {
         (merge, &encode((1, SET + 1, Action::Patch(&patch(2, false)))), &version, "DIFFERS"),
         (merge, &encode((1, SET, Action::Put(b"no set"))), &version, "damaged"),
         (merge, &encode((4, 0, Action::Delete)), &version, "syntax"),
+        (merge, &encode((1, 0, Action::Unpack { from: 2, offset: 0, length: 1 })), &version, "syntax"),
+        (merge, &encode((1, 0, Action::Unpack { from: 9, offset: 0, length: 1 })), &version, "syntax"),
         (merge, &encode((0, 0, Action::Put(b"fence"))), &version, "syntax"),
         (merge, &encode((6, 0, Action::Delete)), &version, "syntax"),
         (merge, &good[..good.len() - 1].to_vec(), &version, "syntax"),
@@ -137,6 +139,21 @@ fn a_standbys_edits_are_made_all_or_not_at_all() {
         Value::Array([1, 0, 1].map(Value::Integer).into())
     );
     assert!(error_of(send(&mut model, merge, &good, &version)).starts_with("CHANGED"));
+
+    model.say("SET {a}staged packed");
+    let version = model.say("TENURE.VERSION {a}fence").as_bytes().unwrap().clone();
+    let unpack = |last_length| {
+        let mut edits = Vec::new();
+        for (key, offset, length) in [(4, 0, 4), (5, 4, last_length)] {
+            Edit { key, kind: 0, deadline_ms: 0, action: Action::Unpack { from: 2, offset, length } }
+                .encode(&mut edits);
+        }
+        edits
+    };
+    assert!(error_of(send(&mut model, merge, &unpack(3), &version)).contains("syntax"));
+    assert_eq!(send(&mut model, merge, &unpack(2), &version), Value::Status("OK".into()));
+    let values = [Value::Null, Value::Bulk("pack".into()), Value::Bulk("ed".into())];
+    assert_eq!(model.say("MGET {a}staged {a}new {a}old"), Value::Array(values.into()));
 }
 
 #[test]

@@ -57,6 +57,10 @@ impl Keyspace for StoreKeys<'_, '_> {
         self.keys.put(key, kind, deadline_ms, value);
     }
 
+    fn put_though_full(&mut self, key: usize, kind: u8, value: Bytes) {
+        self.keys.shrink(key, kind, None, value);
+    }
+
     fn renew(&mut self, key: usize, kind: u8, deadline_ms: Option<u64>) {
         self.keys.renew(key, kind, deadline_ms);
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
@@ -21,10 +22,21 @@ use crate::writing::{Bar, Sender};
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const RETRIED_ERRORS: [&[u8]; 5] = [b"MOVED", b"TRYAGAIN", b"CLUSTERDOWN", b"LOADING", b"UNKNOWN"];
+const FIRST_PATIENCE: Duration = Duration::from_secs(10);
 const MAP_PERIOD: Duration = Duration::from_secs(1);
 const PEEKS_AT_ONCE: usize = 64;
 const PEEK_KEYS: &str = "16";
 const LISTED_KEYS: &str = "512";
+
+/// The cause of an error of a node that answers, but does not serve.
+#[derive(Debug)]
+struct Unready;
+
+impl fmt::Display for Unready {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a node is not ready")
+    }
+}
 
 struct Peek {
     last_slot: u16,
@@ -33,7 +45,9 @@ struct Peek {
 }
 
 pub(crate) struct Cluster {
+    /// The one that answered first, of all that were named.
     seed: Arc<Endpoint>,
+    seeds: Arc<[Endpoint]>,
     /// Every connection must show it, because a node's address can pass to another cluster.
     pub pool: Option<String>,
     /// The pool's, when this run began.
@@ -52,6 +66,7 @@ impl Clone for Cluster {
     fn clone(&self) -> Cluster {
         Cluster {
             seed: self.seed.clone(),
+            seeds: self.seeds.clone(),
             pool: self.pool.clone(),
             generation: self.generation,
             map: self.map.clone(),
@@ -65,24 +80,55 @@ impl Clone for Cluster {
 }
 
 impl Cluster {
-    pub fn open(seed: Endpoint) -> Result<Cluster> {
-        let mut connection = Connection::open(&seed)?;
+    /// Tries each node in turn. It goes round again for a while if one of them is there, and may be starting or ending.
+    pub fn open(seeds: Vec<Endpoint>) -> Result<Cluster> {
+        let (seeds, began) = (Arc::<[Endpoint]>::from(seeds), Instant::now());
+        loop {
+            let (mut failures, mut may_pass) = (Vec::new(), false);
+            for seed in seeds.iter() {
+                match Cluster::open_at(seed, &seeds) {
+                    Ok(cluster) => return Ok(cluster.keeping_its_map()),
+                    Err(error) => {
+                        may_pass |= error.is::<Unready>();
+                        failures.push(error);
+                    }
+                }
+            }
+            if !may_pass || began.elapsed() >= FIRST_PATIENCE {
+                let last = failures.pop().context("--cluster names no node")?;
+                return Err(failures
+                    .into_iter()
+                    .rfold(last, |last, other| last.context(format!("{other:#}; and"))));
+            }
+            sleep(10 * RETRY_PAUSE);
+        }
+    }
+
+    fn open_at(seed: &Endpoint, seeds: &Arc<[Endpoint]>) -> Result<Cluster> {
+        let mut connection = Connection::open(seed)?;
         ensure!(is_tenure(&mut connection)?, "{} is not a Tenure node", seed.address);
-        let map = SlotMap::fetch(&mut connection, &seed.address)?;
-        let pool = pool_of(&mut connection)?;
-        let map = Arc::new(Mutex::new(Arc::new(map)));
-        let cluster = Cluster {
-            seed: seed.into(),
+        let mut greet = || {
+            let map = SlotMap::fetch(&mut connection, &seed.address)?;
+            anyhow::Ok((map, pool_of(&mut connection)?, generation_of(&mut connection)?))
+        };
+        let (map, pool, generation) =
+            greet().map_err(|it| if it.is::<Denied>() { it } else { it.context(Unready) })?;
+        Ok(Cluster {
+            seed: seed.clone().into(),
+            seeds: seeds.clone(),
             pool,
-            generation: generation_of(&mut connection)?,
-            map,
+            generation,
+            map: Arc::new(Mutex::new(Arc::new(map))),
             connections: BTreeMap::new(),
             refreshes: 0,
             sender: Sender::default(),
             permit: Permit::default(),
             bar: None,
-        };
-        let mut watcher = cluster.clone();
+        })
+    }
+
+    fn keeping_its_map(self) -> Cluster {
+        let mut watcher = self.clone();
         thread::spawn(move || {
             while Arc::strong_count(&watcher.map) > 1 {
                 sleep(MAP_PERIOD);
@@ -91,7 +137,7 @@ impl Cluster {
                 watcher.connections.clear();
             }
         });
-        Ok(cluster)
+        self
     }
 
     /// Another client, which asks `bar` before each write.
@@ -280,7 +326,7 @@ impl Cluster {
     fn refresh(&mut self) {
         let map = self.map().clone();
         let mut nodes = map.nodes();
-        nodes.insert(&self.seed.address);
+        nodes.extend(self.seeds.iter().map(|seed| &seed.address[..]));
         self.refreshes += 1;
         let node = nodes.iter().nth(self.refreshes % nodes.len()).expect("it is in range").to_string();
         if let Ok(map) = self.using(&node, |connection| SlotMap::fetch(connection, &node)) {

@@ -12,8 +12,8 @@ use tenure_commands::Database;
 use tenure_resp::Value;
 
 use crate::catalog::{Catalog, Copied, LeftOut};
-use crate::cluster::{Cluster, pool_of};
-use crate::connection::{Connection, Endpoint, printable};
+use crate::cluster::Cluster;
+use crate::connection::{Endpoint, printable};
 use crate::follow::lock;
 use crate::libraries::{LIST, Shelf};
 use crate::pace::Pace;
@@ -23,17 +23,17 @@ use crate::writing::{Runs, change_catalog, write};
 
 /// Connects to the cluster, which must be empty unless it `may_hold_keys`. `source_pool`: if the source is Tenure too.
 pub(crate) fn open_destination(
-    seed: Endpoint,
+    seeds: Vec<Endpoint>,
     source_pool: Option<String>,
     may_hold_keys: bool,
     advice: &str,
 ) -> Result<Cluster> {
+    let mut cluster = Cluster::open(seeds)?;
     // It would write the values that it has read over newer ones.
     ensure!(
-        source_pool.is_none() || source_pool != pool_of(&mut Connection::open(&seed)?)?,
+        source_pool.is_none() || source_pool != cluster.pool,
         "the source and the destination are the same cluster"
     );
-    let mut cluster = Cluster::open(seed)?;
     // No key has this version, so nothing is written.
     let load = ["TENURE.LOAD", "", "0", "0", "", "none", "0", "0", "0", "0", "0"];
     let answer = cluster.pipeline(&[0], |_, connection| connection.queue(&load))?;

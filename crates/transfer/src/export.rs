@@ -70,7 +70,7 @@ pub fn run(args: Args) -> Result<()> {
     let loader = Loader::new(Pace::unseen(args.options.rate), existing);
     let mut nodes = Vec::new();
     let destination = if is_tenure(&mut Connection::open(&seed)?)? {
-        let cluster = open_destination(seed, source.pool.clone(), args.overwrite, advice)
+        let cluster = open_destination(vec![seed], source.pool.clone(), args.overwrite, advice)
             .context("cannot use the destination")?;
         Destination::Tenure(cluster, &loader)
     } else {

@@ -5,7 +5,7 @@ use bytesize::ByteSize;
 use tenure_tls::TrustArgs;
 use tenure_verbs::read_password;
 
-use crate::connection::{Connection, Endpoint};
+use crate::connection::Endpoint;
 
 /// The flags that all the commands take.
 #[derive(clap::Args)]
@@ -30,19 +30,12 @@ pub(crate) struct Options {
 }
 
 impl Options {
-    /// The first node that answers, or else the last.
-    pub fn endpoint(&self) -> Result<Endpoint> {
+    /// For [`Cluster::open`](crate::cluster::Cluster::open).
+    pub fn endpoint(&self) -> Result<Vec<Endpoint>> {
         let password = self.password_file.as_deref().map(read_password).transpose()?;
-        let (last, others) = self.cluster.split_last().context("--cluster names no node")?;
-        let last = Endpoint {
-            address: last.trim().to_owned(),
-            user: self.user.clone(),
-            password,
-            trust: self.trust.load()?,
-        };
-        let answering =
-            others.iter().map(|address| last.at(address.trim())).find(|node| Connection::open(node).is_ok());
-        Ok(answering.unwrap_or(last))
+        let any =
+            Endpoint { address: String::new(), user: self.user.clone(), password, trust: self.trust.load()? };
+        Ok(self.cluster.iter().map(|address| any.at(address.trim())).collect())
     }
 }
 

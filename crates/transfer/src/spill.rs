@@ -8,7 +8,7 @@ use memmap2::Mmap;
 use tempfile::{SpooledData, SpooledTempFile, spooled_tempfile_in};
 
 /// The rest goes to a file.
-const MEMORY_BYTES: usize = 4 << 20;
+pub(crate) const MEMORY_BYTES: usize = 4 << 20;
 
 pub(crate) fn create_in(directory: &Path) -> SpooledTempFile {
     spooled_tempfile_in(MEMORY_BYTES, directory)

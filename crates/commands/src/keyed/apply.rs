@@ -18,7 +18,7 @@ use super::{check_size, put_unless_past};
 use crate::events::Event;
 use crate::failure::{Failure, Outcome};
 use crate::key_positions::declared_keys;
-use crate::{Scope, is_collection, stored, type_of};
+use crate::{STRING, Scope, is_collection, stored, type_of};
 
 /// What becomes of one key.
 #[derive(Clone, Copy)]
@@ -40,6 +40,16 @@ pub enum Action<'a> {
     Patch(&'a [u8]),
     /// From the key with this number, which is deleted.
     Move(u32),
+    /// As `Put`, with so many bytes from that offset in the string with this number. That is deleted, and may serve many edits.
+    Unpack {
+        from: u32,
+        offset: u32,
+        length: u32,
+    },
+}
+
+impl Action<'_> {
+    pub const UNPACK_BYTES: usize = 12;
 }
 
 fn put_slice(out: &mut Vec<u8>, bytes: &[u8]) {
@@ -65,6 +75,9 @@ impl<'a> Edit<'a> {
             Action::Put(value) => (1, *value),
             Action::Patch(patch) => (2, *patch),
             Action::Move(from) => (3, &from.to_le_bytes()[..]),
+            Action::Unpack { from, offset, length } => {
+                (4, &[from, offset, length].map(|it| it.to_le_bytes()).concat()[..])
+            }
         };
         out.put_u8(tag);
         put_slice(out, bytes);
@@ -78,6 +91,11 @@ impl<'a> Edit<'a> {
             (1, value) => Action::Put(value),
             (2, patch) => Action::Patch(patch),
             (3, from) => Action::Move(u32::from_le_bytes(from.try_into().ok()?)),
+            (4, mut numbers) if numbers.len() == Action::UNPACK_BYTES => Action::Unpack {
+                from: numbers.get_u32_le(),
+                offset: numbers.get_u32_le(),
+                length: numbers.get_u32_le(),
+            },
             _ => return None,
         };
         Some(Edit { key, kind, deadline_ms, action })
@@ -164,7 +182,7 @@ pub(crate) fn merge(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'
             .filter(|key| named.insert(request.argument(2 + key)))
             .ok_or(Failure::Syntax)
     };
-    let (mut rest, mut changes) = (request.argument(count + 3), Vec::new());
+    let (mut rest, mut changes, mut packs) = (request.argument(count + 3), Vec::new(), HashSet::new());
     while !rest.is_empty() {
         let Edit { key, kind, deadline_ms, action } = Edit::take(&mut rest).ok_or(Failure::Syntax)?;
         let key = take(key, matches!(action, Action::Patch(_)))?;
@@ -172,6 +190,15 @@ pub(crate) fn merge(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'
             Action::Delete => Ready::Absent,
             Action::Put(value) => whole(keys, kind, value)?,
             Action::Patch(patch) => edited(keys, key, kind, |collection| Patch::apply(patch, collection))?,
+            Action::Unpack { from, offset, length } => {
+                if packs.insert(from) {
+                    changes.push((take(from, true)?, STRING, None, Ready::Absent));
+                }
+                let pack =
+                    keys.get(from as usize).filter(|entry| entry.kind == STRING).ok_or(Failure::Differs)?;
+                let value = pack.value.get(offset as usize..).and_then(|rest| rest.get(..length as usize));
+                whole(keys, kind, value.ok_or(Failure::Syntax)?)?
+            }
             Action::Move(from) => {
                 let from = take(from, true)?;
                 changes.push((from, kind, None, Ready::Absent));

@@ -9,15 +9,17 @@ use tenure_collections::Collection;
 use tenure_resp::{Reply, Request, parse_integer};
 
 use super::parts::change;
-use super::{integer, store};
+use super::{check_size, integer, store};
 use crate::collection::extent;
 use crate::events::Event;
 use crate::failure::{Failure, Outcome};
-use crate::{Call, Scope, is_collection, stored};
+use crate::{Call, Scope, StandbyKey, is_collection, stored};
 
 /// Of a load's arguments.
 const VERSION_AT: usize = 5;
 const SENDING_ARGUMENTS: usize = 5;
+/// H49: a full standby must be able to end. Its own keys are few, and this is more than any takes.
+const LONGEST_STANDBY_VALUE: usize = 64 << 10;
 const LOADS: [&str; 5] =
     ["tenure.load", "tenure.loadnx", "tenure.loadpart", "tenure.adopt", "tenure.adoptnx"];
 
@@ -82,7 +84,11 @@ pub(crate) fn load(request: &Request, keys: &mut Scope<'_>, reply: &mut Reply<'_
     if is_collection(kind) {
         return change(keys, kind, deadline_ms, None, |empty| empty.absorb(request.argument(4)));
     }
-    store(keys, kind, deadline_ms, request.argument_bytes(4), &[RESTORE])
+    let value = request.argument_bytes(4);
+    if StandbyKey::of(request.argument(1)).is_some() && value.len() <= LONGEST_STANDBY_VALUE {
+        return check_size(keys, value.len()).map(|()| keys.put_though_full(0, kind, value));
+    }
+    store(keys, kind, deadline_ms, value, &[RESTORE])
 }
 
 /// The arguments that may follow a load's value.

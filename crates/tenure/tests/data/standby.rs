@@ -1,25 +1,39 @@
 //! `tenure standby`.
 
 use std::fs::File;
+use std::net::TcpListener;
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value as Json;
+use tempfile::TempDir;
 use tenure_archive::Archive;
 use tenure_conformance::{Connection, Script, Server};
-use tenure_fleet::{NodeId, Port};
+use tenure_fleet::{Config, Fleet, Gateway, NodeId, Port};
 use tenure_resp::Value;
 
 use crate::archive::{
-    Running, dumps, fetch, have, make_a_gap, numbered, quiet_second, scripts_of_every_type, set_all, until,
+    Running, dumps, fetch, files_in, have, make_a_gap, numbered, quiet_second, scripts_of_every_type,
+    set_all, until,
 };
 use crate::changes::{change_large, lines_of};
 use crate::{Cluster, TENURE, assert_ends};
 
 impl Cluster {
+    /// `memory_bytes`: of each memory node.
+    fn with_memory(partitions: u32, memory_bytes: u64) -> Cluster {
+        let (directory, init_flags) = (TempDir::new().unwrap(), vec![format!("--partitions={partitions}")]);
+        let config = Config { init_flags, memory_bytes, ..Config::new(TENURE, directory.path()) };
+        let (mut fleet, [any_key, port]) =
+            (Fleet::start(config).unwrap(), [(); 2].map(|()| Port::reserve(0).unwrap()));
+        fleet.wait_until_ready().unwrap();
+        let gateway = Gateway::start(&mut fleet, port, &[], &Default::default()).unwrap().into();
+        Cluster { fleet, any_key, gateway, directory }
+    }
+
     fn following(&self, source: &Cluster, flags: &[&str]) -> Command {
         self.command(&[&["standby", "--from", source.history().to_str().unwrap()], flags].concat())
     }
@@ -282,12 +296,23 @@ fn a_break_that_outlasts_the_archive_empties_nothing_and_a_delay_keeps_a_bad_wri
     );
 
     let log = standby.directory.path().join("log");
-    let follower = Running(
-        standby.following(&source, &["--delay", "10m"]).stderr(File::create(&log).unwrap()).spawn().unwrap(),
-    );
+    let follow = |delay| {
+        let mut command = standby.following(&source, &["--delay", delay]);
+        Running(command.stderr(File::create(&log).unwrap()).spawn().unwrap())
+    };
+    let await_log = |text| until(text, || std::fs::read_to_string(&log).unwrap().find(text));
+    // H19: all that the archive still has is too young for it.
+    let follower = follow("10m");
+    await_log("within the standby's delay");
+    assert!(have(&mut copy, &keys, "old"));
+    drop(follower);
+    let follower = follow("0s");
     standby.await_standby(second);
-    assert!(std::fs::read_to_string(log).unwrap().contains("every partition is copied afresh"));
+    await_log("every partition is copied afresh");
     assert!(have(&mut copy, &keys[1..], "good") && copy.insist("GET trip:0") == Value::Null);
+    drop(follower);
+    let follower = follow("10m");
+    await_log("following");
     set_all(&mut client, &keys, "bad");
     source.await_cover(quiet_second());
     assert!(standby.status(&[]).contains("its delay is 10m"));
@@ -337,6 +362,9 @@ fn nothing_writes_a_promoted_cluster_until_it_is_demoted_and_an_overwrite_applie
     }
     assert_eq!(application.insist("GET fare").as_text(), Some("second"));
     assert_eq!(application.insist("DBSIZE"), Value::Integer(1));
+    application.insist("FLUSHALL");
+    assert_ends(&from_moved(&[]).output().unwrap(), 1, "has been promoted");
+    application.insist("SET fare third");
 
     assert_ends(&standby.run(&["standby", "--demote"]), 0, "can now replace its keys");
     assert_ends(&from_moved(&[]).output().unwrap(), 1, "already holds keys");
@@ -403,4 +431,129 @@ fn a_copy_that_begins_during_a_gap_has_the_keys_from_before_it() {
     assert_eq!(lines_of(&feed).iter().filter(|line| line["op"] == "set").count(), keys.len());
     assert_ends(&empty.try_to_follow(&source, &["--promote"]), 0, "any later writes are left out");
     assert!(have(&mut empty.connect(), &keys, "old"));
+}
+
+#[test]
+fn a_slot_at_the_stated_limits_appears_all_at_once() {
+    let (source, standby) = (Cluster::with_memory(1, 400 << 20), Cluster::with_memory(1, 400 << 20));
+    let (keys, value) = (numbered("{trip}", 65_000), "x".repeat(640));
+    let (mut client, mut reader) = (source.connect(), standby.connect());
+    for keys in keys.chunks(1000) {
+        client
+            .insist(&format!("MSET{}", String::from_iter(keys.iter().map(|key| format!(" {key} {value}")))));
+    }
+    let _archiver = source.archiver(&[]);
+    source.await_cover(0);
+    let (_follower, count) = (standby.follow(&source, &[]), format!("EXISTS {}", keys[..200].join(" ")));
+    let began = Instant::now();
+    while reader.insist(&count) == Value::Integer(0) {
+        assert!(began.elapsed() < Duration::from_secs(90));
+    }
+    assert_eq!(reader.insist(&format!("EXISTS {}", keys.join(" "))), Value::Integer(65_000));
+    assert!(have(&mut reader, &keys[..200], &value));
+    assert_eq!(staged_keys(&mut reader), 0);
+}
+
+/// Of a cluster with one partition.
+fn staged_keys(client: &mut Connection) -> usize {
+    let (mut count, mut hash) = (0, 0);
+    while hash >= 0 {
+        let page = client.insist(&format!("TENURE.SCAN 0 {hash} 512"));
+        let [_, Value::Integer(next), Value::Array(keys)] = page.as_array().unwrap() else {
+            panic!("{page:?}")
+        };
+        let names = keys.iter().map(|key| String::from_utf8_lossy(key.as_bytes().unwrap()));
+        count += names.filter(|name| name.contains("}staged:") || name.contains("}loading:")).count();
+        hash = *next;
+    }
+    count
+}
+
+/// H49.
+#[test]
+fn a_request_that_fails_leaves_no_hidden_copy_and_a_full_standby_can_be_promoted() {
+    let (source, standby) = (Cluster::behind_a_gateway(1), Cluster::with_memory(1, 32 << 20));
+    let (mut client, mut stray) = (source.connect(), standby.connect());
+    let pairs = |count, length| String::from_iter((0..count).map(|it| format!(" {it} {it:-<length$}")));
+    client.insist(&format!("HSET {{a}}patched{}", pairs(1000, 10)));
+    client.insist(&format!("HSET {{a}}large{}", pairs(2000, 200)));
+    let _archiver = source.archiver(&[]);
+    source.await_cover(0);
+    let follower = standby.follow(&source, &[]);
+    standby.await_standby(0);
+    // So the patch fails, beside a copy that has been staged.
+    stray.insist("HSET {a}patched stray 1");
+    let script = "redis.call('HSET', KEYS[1], 'new', 1) return redis.call('COPY', KEYS[2], KEYS[3])";
+    client.ask(&["EVAL", script, "3", "{a}patched", "{a}large", "{a}copy"]);
+    standby.await_standby(quiet_second());
+    assert_eq!(stray.insist("HLEN {a}copy"), Value::Integer(2000));
+    assert_eq!(staged_keys(&mut stray), 0);
+
+    drop(follower);
+    let mut numbers = 0..;
+    for length in [20_000, 20_000, 10] {
+        let mut set = || stray.insist(&format!("SET {} {}", numbers.next().unwrap(), "x".repeat(length)));
+        while set().as_text() == Some("OK") {}
+    }
+    assert_ends(&standby.try_to_follow(&source, &["--promote"]), 0, "Promoted");
+}
+
+#[test]
+fn a_node_that_hangs_at_the_start_of_the_list_stops_no_tool() {
+    let (cluster, hung) = (Cluster::start(2), TcpListener::bind("127.0.0.1:0").unwrap());
+    let nodes =
+        format!("{},{}", hung.local_addr().unwrap(), cluster.fleet.address(NodeId::Compute(0)).unwrap());
+    let mut backup = Command::new(TENURE);
+    backup.args(["backup", "backup.tenure", "--cluster", &nodes]).current_dir(&cluster.directory);
+    assert_ends(&backup.output().unwrap(), 0, "");
+}
+
+/// H37. A replica of a bucket gets its objects in any order.
+#[test]
+fn a_promotion_ends_before_a_pack_that_has_not_arrived() {
+    let (source, empty) = (Cluster::behind_a_gateway(2), Cluster::behind_a_gateway(2));
+    let (mut client, archiver) = (source.connect(), source.archiver(&[]));
+    client.insist("SET trip paid");
+    source.await_cover(0);
+    source.await_cover(quiet_second());
+    client.insist(&format!(
+        "SET late {}",
+        String::from_iter((0..100_000).map(|_| rand::random_range('a'..='z')))
+    ));
+    source.await_cover(quiet_second());
+    drop(archiver);
+    let largest = files_in(&source.history()).into_iter().max_by_key(|path| path.metadata().unwrap().len());
+    std::fs::remove_file(largest.unwrap()).unwrap();
+    assert_ends(&empty.try_to_follow(&source, &["--promote"]), 0, "it is missing");
+    assert_eq!(empty.connect().insist("KEYS *"), Value::Array(vec![Value::Bulk("trip".into())]));
+}
+
+/// H51.
+#[test]
+fn followers_pass_on_a_collection_whose_load_spans_several_commits() {
+    let (source, standby) = (Cluster::behind_a_gateway(2), Cluster::behind_a_gateway(2));
+    let mut client = source.connect();
+    client
+        .insist(&format!("HSET fares{}", String::from_iter((0..4000).map(|it| format!(" {it} {it:-<120}")))));
+    assert_ends(&source.run(&["backup", "backup.tenure"]), 0, "");
+    client.insist("DEL fares");
+    let _archiver = source.archiver(&[]);
+    source.await_cover(0);
+    let feed = || source.changes(&["--cursor-file", "cursor", "--until", "now"]).output().unwrap();
+    let _follower = standby.follow(&source, &[]);
+    assert_ends(&feed(), 0, "");
+    standby.await_standby(0);
+    assert_ends(&source.run(&["restore", "backup.tenure", "--rate", "128KiB"]), 0, "");
+    set_all(&mut client, &numbered("trip", 100), "paid");
+
+    let printed = feed();
+    assert_ends(&printed, 0, "");
+    let lines = lines_of(&printed);
+    assert!(lines.iter().any(|line| line["value"].as_array().is_some_and(|fields| fields.len() == 4000)));
+    assert_ends(&standby.try_to_follow(&source, &["--promote", "--until", "now"]), 0, "Promoted");
+    assert!(dumps(&mut client, &["fares".into()]) == dumps(&mut standby.connect(), &["fares".into()]));
+    // H18: a copy comes by slot, so that a standby can end a round between two.
+    let copy = lines_of(&source.changes(&["--until", "now"]).output().unwrap());
+    let slots = Vec::from_iter(copy.iter().filter_map(|line| line["slot"].as_u64()));
+    assert!(slots.len() == 101 && slots.is_sorted(), "{slots:?}");
 }

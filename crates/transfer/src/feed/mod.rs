@@ -22,7 +22,7 @@ use crate::log_page::slots_of;
 use crate::parts;
 use crate::replay::copy::Copy;
 use crate::replay::{
-    Mirror, POLL_PERIOD, PageChanges, Stop, advance, await_first_copy, before_gaps, has_pages,
+    Mirror, POLL_PERIOD, PageChanges, Stop, advance, await_first_copy, before_gaps, has_pages, outlasting,
 };
 use crate::rewind::newest_for;
 use crate::selection::{Selection, parse_database};
@@ -136,8 +136,9 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn commit_to_copy(archive: &Archive, stop: &Stop) -> Result<Commit> {
-    let newest = await_first_copy(archive, stop)?;
-    before_gaps(archive, &newest, newest.clone())
+    outlasting(stop, || {
+        await_first_copy(archive, stop).and_then(|newest| before_gaps(archive, &newest, newest.clone()))
+    })
 }
 
 /// Its reader may have stalled. It is safe to end at any moment.
@@ -154,7 +155,7 @@ fn end_soon_after(stop: Stop) {
 
 impl<'a> Printer<'a> {
     fn begin(&mut self, last: Commit, is_copy_due: bool) -> Result<Follower<'a>> {
-        let follower = Follower::after(self.archive, &last)?;
+        let follower = outlasting(&self.stop, || Follower::after(self.archive, &last))?;
         let lacking = follower.lacking();
         (self.last, self.mirror) = (last, None);
         // H48. Any other cursor has passed their lines.
@@ -255,7 +256,7 @@ impl<'a> Printer<'a> {
             stored.as_ref().is_some_and(has_pages) && self.selection.has(key)
         };
         if self.mirror.is_none() && batches.iter().flat_map(|batch| &batch.keys).any(needs_pages) {
-            self.mirror = Some(Mirror::load(self.archive, &self.last, JOBS)?);
+            self.mirror = Some(outlasting(&self.stop, || Mirror::load(self.archive, &self.last, JOBS))?);
         }
         // A partition's batches from after a gap follow its line.
         let (based, others) = batches.into_iter().enumerate().partition(|(_, batch)| batch.is_based);
@@ -317,7 +318,7 @@ impl<'a> Printer<'a> {
         let Printer { archive, selection, output, last, stop, .. } = self;
         let copy = Copy { archive, commit: last, matches: &|key| selection.has(key), jobs: JOBS };
         let place = Place { commit: last.number, batch: None, second: last.latest() };
-        for share in copy.shares(partitions)? {
+        for share in outlasting(stop, || copy.shares(partitions))? {
             // They wait until the share has been checked.
             let mut unannounced = share.chunk_by(|one, next| one + 1 == *next);
             let mut announce = |output: &mut Output| {
@@ -325,13 +326,14 @@ impl<'a> Printer<'a> {
                     output.line(&Line::Copy { slots: slots_of(run, archive.partitions()) })
                 })
             };
-            copy.read(share, |_, whole| {
+            let mut print = |_, whole: crate::record::Record| {
                 ensure!(!stop.is_asked(), "stopped during a copy, which the next run repeats");
                 announce(output)?;
                 let (key, record) = (Key::at(place, &whole.key), Record::of(whole.kind, whole.deadline_ms));
                 let show = |value: Contents<'_>| output.line(&Line::Set { key, record, value: Shown(value) });
                 Contents::of_value(whole.kind, &parts::of_record(&whole), show)?
-            })?;
+            };
+            outlasting(stop, || copy.read(share, &mut print))?;
             announce(output)?;
         }
         Ok(())

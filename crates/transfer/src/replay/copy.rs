@@ -38,7 +38,7 @@ impl Copy<'_> {
         ))
     }
 
-    /// Visits the keys by partition. The whole share has been read and checked before the first.
+    /// Visits the keys by slot. The whole share has been read and checked before the first.
     pub fn read(&self, share: &[u16], mut visit: impl FnMut(u16, Record) -> Result<()>) -> Result<()> {
         let (directory, mut large) = (env::temp_dir(), None::<(u16, Assembly<'_>)>);
         let end = |large: Option<(u16, Assembly<'_>)>, visit: &mut dyn FnMut(u16, Record) -> Result<()>| {

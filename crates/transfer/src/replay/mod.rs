@@ -38,11 +38,12 @@ impl Stop {
     }
 }
 
-/// The newest commit, once every partition has been copied.
+/// The newest commit that lacks no object (H37), once every partition has been copied.
 pub(crate) fn await_first_copy(archive: &Archive, stop: &Stop) -> Result<Commit> {
     let mut warnings = Warnings::default();
     loop {
-        match archive.newest()?.filter(Commit::is_begun) {
+        let is_begun = archive.newest()?.is_some_and(|newest| newest.is_begun());
+        match is_begun.then(|| archive.newest_whole()).transpose()?.flatten().filter(Commit::is_begun) {
             Some(newest) => return Ok(newest),
             None if stop.is_asked() => bail!("stopped before the archive had its first copy of the keys"),
             None => warnings.give(&anyhow!("{archive} has not finished its first copy of the keys")),
@@ -66,6 +67,18 @@ pub(crate) fn before_gaps(archive: &Archive, newest: &Commit, wanted: Commit) ->
     Ok(last)
 }
 
+/// H50: does `work` again after each failure of the store, until the process is told to stop.
+pub(crate) fn outlasting<T>(stop: &Stop, mut work: impl FnMut() -> Result<T>) -> Result<T> {
+    let mut warnings = Warnings::default();
+    loop {
+        match work() {
+            Err(error) if error.is::<StoreFailure>() && !stop.is_asked() => warnings.give(&error),
+            outcome => return outcome,
+        }
+        sleep(10 * POLL_PERIOD);
+    }
+}
+
 /// It outlasts an outage of the store.
 pub(crate) fn advance(follower: &mut Follower<'_>, warnings: &mut Warnings) -> Result<Next> {
     match follower.advance() {
@@ -73,6 +86,9 @@ pub(crate) fn advance(follower: &mut Follower<'_>, warnings: &mut Warnings) -> R
             warnings.give(&error);
             Ok(Next::NotYet)
         }
-        next => next,
+        next => {
+            follower.missing().into_iter().for_each(|why| warnings.give(&anyhow!("{why}")));
+            next
+        }
     }
 }

@@ -1,20 +1,20 @@
 //! One term's work: taking the archive's commits in rounds, and copying the partitions that need it.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use tenure_archive::{Archive, Commit, Follower, Next, Second, Step, Stored, run_jobs_on};
 use tenure_commands::Database;
-use tenure_resp::key_slot;
+use tenure_resp::{SLOT_COUNT, key_slot};
 use tracing::{info, warn};
 
 use super::goal::{Goal, SILENCE, second_of};
 use super::requests::Writer;
-use super::round::{Round, Slot};
+use super::round::{ENTRY_BYTES, ROUND_BYTES, Round, Slot};
 use super::state::{Position, Term};
 use crate::catalog::{Catalog, Copied};
 use crate::cluster::Cluster;
@@ -27,10 +27,17 @@ use crate::replay::copy::Copy;
 use crate::replay::{
     Mirror, POLL_PERIOD, PageChanges, Stop, advance, await_first_copy, before_gaps, has_pages,
 };
+use crate::spill;
 use crate::warnings::Warnings;
 
 const JOB_SLOTS: usize = 256;
 const JOB_BYTES: usize = 1 << 20;
+
+pub(super) fn check_delay(seconds: u64, newest: &Commit) -> Result<()> {
+    let keep = humantime::format_duration(Duration::from_secs(newest.keep_seconds));
+    ensure!(seconds < newest.keep_seconds, "--delay must be shorter than the archive's --keep, {keep}");
+    Ok(())
+}
 
 pub(super) struct Copier<'a> {
     archive: &'a Archive,
@@ -120,7 +127,12 @@ impl<'a> Copier<'a> {
                 }
                 Next::Step(step) => held = Some(step),
                 Next::Expired => (follower, heard_at) = (self.begin_afresh(true)?, Instant::now()),
+                // H37: the archive is whole again behind an object that it has lost.
+                Next::NotYet if is_last_look && follower.missing().is_some() && self.can_leap()? => {
+                    (follower, heard_at) = (self.begin_afresh(true)?, Instant::now())
+                }
                 Next::NotYet if is_last_look => {
+                    follower.missing().into_iter().for_each(|why| warn!("{why}"));
                     ensure!(
                         self.end() >= self.unsure_until,
                         "the archive lacks a commit that the standby has begun to take; leave out --from"
@@ -138,6 +150,11 @@ impl<'a> Copier<'a> {
             self.write(self.end(), &[])?;
         }
         Ok(has_reached_goal)
+    }
+
+    fn can_leap(&self) -> Result<bool> {
+        let is_later = |whole: Commit| whole.number > self.last.number + 1;
+        Ok(matches!(self.goal, Some(Goal::Present(_))) && self.archive.newest_whole()?.is_some_and(is_later))
     }
 
     /// The latest second whose writes a delayed standby may have, if it is following.
@@ -160,9 +177,10 @@ impl<'a> Copier<'a> {
 
     /// Every partition is copied, over whatever the cluster holds.
     fn begin_afresh(&mut self, has_expired: bool) -> Result<Follower<'a>> {
-        let newest = await_first_copy(self.archive, self.stop)?;
+        let newest =
+            if has_expired { self.await_due_copy()? } else { await_first_copy(self.archive, self.stop)? };
         let number = match (self.goal, self.latest_due()?) {
-            (Some(Goal::Commit(number)), _) => number,
+            (Some(Goal::Commit(number)), _) => number.min(newest.number),
             (_, Some(wanted)) => {
                 let spans = newest.coverage.spans();
                 let before =
@@ -176,7 +194,7 @@ impl<'a> Copier<'a> {
         };
         if has_expired {
             warn!(
-                "the standby is further behind than the archive keeps, so every partition is copied afresh"
+                "the archive no longer has what follows the standby's position, so every partition is copied afresh"
             );
         }
         let last = before_gaps(self.archive, &newest, last)?;
@@ -186,6 +204,24 @@ impl<'a> Copier<'a> {
             state.uncopied = partitions.collect();
         })?;
         self.resume(last, done, done)
+    }
+
+    /// H19: the newest commit, once the oldest second that is kept is as old as the delay. Until then the standby stays as it is.
+    fn await_due_copy(&mut self) -> Result<Commit> {
+        let mut warnings = Warnings::default();
+        loop {
+            let newest = await_first_copy(self.archive, self.stop)?;
+            let oldest = *newest.coverage.spans()[0].start();
+            if self.latest_due()?.is_none_or(|latest| latest >= oldest) {
+                return Ok(newest);
+            }
+            check_delay(self.term.state().delay_seconds, &newest)?;
+            self.term.check()?;
+            ensure!(!self.stop.is_asked(), "stopped while the archive had no time that its delay allows");
+            warnings
+                .give(&anyhow!("the archive now begins at {oldest}, which is within the standby's delay"));
+            sleep(10 * POLL_PERIOD);
+        }
     }
 
     /// H19. What completes the archive's first copy, or a round that has been begun, cannot wait.
@@ -199,9 +235,9 @@ impl<'a> Copier<'a> {
     }
 
     fn take(&mut self, Step { commit, batches, gaps, whole_again }: Step, has_more: bool) -> Result<()> {
-        assert!(
+        ensure!(
             !matches!(self.goal, Some(Goal::Commit(last)) if commit.number > last),
-            "H46: it ends at its goal"
+            "the archive has given up the commit at which the promotion was to end; run it again"
         );
         let mut values =
             batches.iter().flat_map(|batch| &batch.keys).filter_map(|(_, stored)| stored.as_ref());
@@ -311,7 +347,7 @@ impl<'a> Copier<'a> {
                         !copier.stop.is_asked(),
                         "stopped during a copy, which the next run takes up again"
                     );
-                    stale.close(round);
+                    stale.close_before(SLOT_COUNT, round);
                     if round.is_full() {
                         copier.write_round(&std::mem::take(round))?;
                     }
@@ -319,16 +355,30 @@ impl<'a> Copier<'a> {
                 }
                 Ok(())
             };
+            let (mut last_slot, mut slot_bytes) = (0, 0);
             copy.read(share, |partition, record| {
                 go_to(self, &mut round, &mut stale, partition)?;
-                stale.keys.remove(&record.key);
+                let slot = key_slot(&record.key);
+                assert!(slot >= last_slot, "H18: a copy comes by slot");
+                if std::mem::replace(&mut last_slot, slot) < slot {
+                    stale.close_before(slot, &mut round);
+                    slot_bytes = 0;
+                }
+                // H18: only between slots, unless one is too much for memory by itself.
+                if slot_bytes == 0 && round.is_full() || slot_bytes >= ROUND_BYTES {
+                    self.write_round(&std::mem::take(&mut round))?;
+                    slot_bytes = 0;
+                }
+                let is_in_memory = record.value.len() <= spill::MEMORY_BYTES;
+                slot_bytes += ENTRY_BYTES + if is_in_memory { record.size() } else { 0 };
+                stale.keys.remove(&(slot, record.key.clone()));
                 let stored =
                     Stored { kind: record.kind, deadline_ms: record.deadline_ms, bytes: record.value };
                 round.add(record.key, Some(stored));
-                if round.is_overfull() { self.write_round(&std::mem::take(&mut round)) } else { Ok(()) }
+                Ok(())
             })?;
             go_to(self, &mut round, &mut stale, u16::MAX)?;
-            stale.close(&mut round);
+            stale.close_before(SLOT_COUNT, &mut round);
             self.write_round(&round)?;
             self.term
                 .save(|state| state.uncopied.retain(|partition| share.binary_search(partition).is_err()))?;
@@ -342,7 +392,7 @@ impl<'a> Copier<'a> {
 struct Stale {
     cluster: Cluster,
     partitions: u16,
-    keys: HashSet<Bytes>,
+    keys: BTreeSet<(u16, Bytes)>,
     /// The first of the standby's partitions that has not been listed, and the keys that lay beyond the slots asked for.
     unlisted: u16,
     later: BTreeSet<(u16, Bytes)>,
@@ -368,11 +418,13 @@ impl Stale {
         let within =
             std::mem::replace(&mut self.later, beyond).into_iter().filter(|&(slot, _)| slot >= first);
         let catalog = Some(Database::catalog_key()).filter(|key| (first..=last).contains(&key_slot(key)));
-        self.keys = within.map(|(_, key)| key).chain(catalog).collect();
+        self.keys = within.chain(catalog.map(|key| (key_slot(&key), key))).collect();
         Ok(())
     }
 
-    fn close(&mut self, round: &mut Round) {
-        self.keys.drain().for_each(|key| round.add(key, None));
+    /// The copy has named all that it has of the slots before this one.
+    fn close_before(&mut self, slot: u16, round: &mut Round) {
+        let later = self.keys.split_off(&(slot, Bytes::new()));
+        std::mem::replace(&mut self.keys, later).into_iter().for_each(|(_, key)| round.add(key, None));
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use tenure_archive::{Archive, Commit, Second};
-use tenure_commands::Database;
+use tenure_commands::{Database, StandbyKey};
 
 use super::state::{Position, State, read_keys, write_keys};
 use crate::cluster::Cluster;
@@ -17,7 +17,7 @@ use crate::replay::{POLL_PERIOD, Stop};
 pub(super) const SILENCE: Duration = Duration::from_secs(5);
 
 pub(super) fn target_key() -> Bytes {
-    Database::own_key(Database::COUNT.into(), "standby-target")
+    StandbyKey::Target.with_tag(Database::COUNT)
 }
 
 pub(super) fn second_of(cluster: &mut Cluster) -> Result<Second> {
@@ -84,7 +84,9 @@ impl Goal {
     pub fn is_reached(&mut self, last: &Commit) -> bool {
         match self {
             Goal::Commit(number) => last.number >= *number,
-            Goal::Present(present) => present.is_reached(last),
+            Goal::Present(present) => {
+                present.is_reached(last.number, last.sweeps(), last.coverage.until, last.latest())
+            }
         }
     }
 }
@@ -129,10 +131,10 @@ fn await_cover(archive: &Archive, second: Second, stop: &Stop) -> Result<Commit>
     let (mut number, mut heard_at) = (None, Instant::now());
     loop {
         let is_last_look = heard_at.elapsed() >= SILENCE;
-        let newest = archive.newest()?.unwrap_or_default();
+        let newest = archive.newest()?.with_context(|| format!("{archive} has no commit yet"))?;
         let is_new = number.replace(newest.number) != Some(newest.number);
         if newest.coverage.until >= second || is_last_look && !is_new {
-            return Ok(newest);
+            return archive.recent_whole(newest);
         } else if stop.is_asked() {
             bail!("stopped before the standby was promoted");
         } else if is_new {
@@ -147,7 +149,9 @@ fn await_cover(archive: &Archive, second: Second, stop: &Stop) -> Result<Commit>
 pub(super) struct Present {
     /// The newest commit at that moment. The next may have been sealed already, but no later one.
     newest: u64,
-    /// The latest second of the first commit that was sealed after it.
+    /// Of that next one. The sweep that follows ends after the moment, so the one after that begins after it.
+    sweeps: Option<u64>,
+    /// The latest second of the first commit that was sealed after the moment. An archiver of 0.5.0 counts no sweeps.
     sealed_at: Option<Second>,
     /// By the standby's clock. It only makes the wait longer, for a bucket that is a late copy of the archiver's.
     began_at: Second,
@@ -156,12 +160,36 @@ pub(super) struct Present {
 impl Present {
     pub fn now(archive: &Archive, cluster: &mut Cluster) -> Result<Present> {
         let newest = archive.newest()?.map_or(0, |newest| newest.number);
-        Ok(Present { newest, sealed_at: None, began_at: second_of(cluster)? })
+        Ok(Present { newest, sweeps: None, sealed_at: None, began_at: second_of(cluster)? })
     }
 
-    fn is_reached(&mut self, last: &Commit) -> bool {
-        last.number > self.newest + 1
-            && last.coverage.until > self.sealed_at.get_or_insert(last.latest()).next()
-            && last.coverage.until > self.began_at
+    fn is_reached(&mut self, number: u64, sweeps: u64, until: Second, latest: Second) -> bool {
+        if number <= self.newest {
+            return false;
+        }
+        let before = *self.sweeps.insert(self.sweeps.map_or(sweeps, |before| before.min(sweeps)));
+        let has_passed = number > self.newest + 1 && until > self.sealed_at.get_or_insert(latest).next();
+        until > self.began_at && if sweeps > 0 { sweeps >= before + 2 } else { has_passed }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_archiver_that_works_through_a_backlog_has_not_reached_the_present_however_its_seconds_rise() {
+        let reached_at = |sweeps: &[u64]| {
+            let mut present = Present { newest: 0, sweeps: None, sealed_at: None, began_at: Second(0) };
+            let mut is_reached = |(number, &sweeps): (u32, _)| {
+                present.is_reached(number.into(), sweeps, Second(10 * number), Second(10 * number))
+            };
+            (0..).zip(sweeps).position(&mut is_reached)
+        };
+        assert_eq!(reached_at(&[7, 7, 7, 7, 7, 7, 8, 8, 9]), Some(8));
+        // The first of these sweeps may have ended before the promotion began.
+        assert_eq!(reached_at(&[7, 8, 9, 10]), Some(3));
+        assert_eq!(reached_at(&[0, 0, 0, 0, 0]), Some(3));
+        assert_eq!(reached_at(&[7, 7, 0, 1, 2]), Some(4));
     }
 }

@@ -5,7 +5,7 @@
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tenure_archive::Second;
-use tenure_commands::Database;
+use tenure_commands::{Database, StandbyKey};
 
 use super::goal::target_key;
 use super::state::{Displaced, State, read_keys, state_key, write_keys};
@@ -15,12 +15,12 @@ use crate::writing::Bar;
 
 /// They say whose standby this is. A flush removes them, with the keys that they speak of.
 fn spare_keys() -> Vec<Bytes> {
-    (1..Database::COUNT).map(|tag| Database::own_key(tag.into(), "standby")).collect()
+    (1..Database::COUNT).map(|tag| StandbyKey::State.with_tag(tag)).collect()
 }
 
 /// H45: no flush removes these.
 fn promotion_keys() -> Vec<Bytes> {
-    (1..=Database::COUNT).map(|tag| Database::own_key(tag.into(), "standby-promoted")).collect()
+    (1..=Database::COUNT).map(|tag| StandbyKey::Promoted.with_tag(tag)).collect()
 }
 
 fn first_of(cluster: &mut Cluster, keys: &[Bytes]) -> Result<Option<State>> {

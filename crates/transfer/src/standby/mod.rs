@@ -19,7 +19,7 @@ use tenure_archive::{Archive, Second};
 use tenure_resp::Value;
 use tracing::{info, warn};
 
-use self::copier::Copier;
+use self::copier::{Copier, check_delay};
 use self::goal::{Goal, Limit, Present, SILENCE, Target};
 use self::state::{Displaced, State, Term};
 pub use self::state::{Summary, state_key};
@@ -27,7 +27,7 @@ use crate::cluster::Cluster;
 use crate::follow::lock;
 use crate::monitoring;
 use crate::options::Options;
-use crate::replay::{POLL_PERIOD, Stop};
+use crate::replay::{POLL_PERIOD, Stop, outlasting};
 use crate::warnings::Warnings;
 
 const LOSS_PERIOD: Duration = Duration::from_secs(5);
@@ -115,7 +115,12 @@ pub fn run(args: Args) -> Result<()> {
     let mut standby =
         Standby { args, archive, cluster, stop, status, first_seen, target, present: None, limit: None };
     loop {
-        match standby.serve_a_term() {
+        // A promotion has somebody waiting for it.
+        let outcome = match standby.args.promote {
+            true => standby.serve_a_term(),
+            false => outlasting(&standby.stop.clone(), || standby.serve_a_term()),
+        };
+        match outcome {
             Err(error) if error.is::<Displaced>() => info!("{Displaced}"),
             outcome => return outcome,
         }
@@ -145,7 +150,8 @@ impl Standby {
         let goal = if self.args.promote { self.goal_for(&mut state)? } else { None };
         if !self.args.promote {
             state.delay_seconds = self.args.delay.map_or(state.delay_seconds, |delay| delay.as_secs());
-            self.check_delay(state.delay_seconds)?;
+            let newest = self.archive.as_ref().map(Archive::newest).transpose()?.flatten();
+            newest.iter().try_for_each(|newest| check_delay(state.delay_seconds, newest))?;
         }
         let delay = Duration::from_secs(state.delay_seconds);
 
@@ -177,17 +183,6 @@ impl Standby {
             self.promote(&term, has_reached_goal)
         } else {
             term.save(|state| state.writer = 0)
-        }
-    }
-
-    fn check_delay(&self, seconds: u64) -> Result<()> {
-        let newest = self.archive.as_ref().map(Archive::newest).transpose()?.flatten();
-        match newest.map(|newest| newest.keep_seconds).filter(|&keep| seconds >= keep) {
-            Some(keep) => bail!(
-                "--delay must be shorter than the archive's --keep, {}",
-                humantime::format_duration(Duration::from_secs(keep))
-            ),
-            None => Ok(()),
         }
     }
 

@@ -1,30 +1,36 @@
 //! Writing slots of a round, each with one `TENURE.APPLY` or `TENURE.MERGE`.
 //!
-//! What does not fit in that request is first loaded under a staging key, and the request moves it into place.
+//! What does not fit in that request is first loaded under a staging key, and the request moves it into place. Short values
+//! share one, a **pack**, since a request has room for only so many keys.
+//!
+//! H49: a request that fails leaves no staging key. They are numbered, so the next writer replaces those of one that died.
 
+use std::collections::BTreeMap;
 use std::env;
+use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use tenure_archive::Stored;
 use tenure_collections::{Collection, Lifetime};
-use tenure_commands::{Action, Edit, Patch, is_collection};
-use tenure_resp::Value;
+use tenure_commands::{Action, Database, Edit, Patch, STRING, is_collection};
+use tenure_resp::{Value, tag_of};
 
 use super::round::Slot;
 use super::state::fence_of;
 use crate::cluster::Cluster;
 use crate::connection::printable;
-use crate::destination::{Existing, load};
+use crate::destination::{Existing, delete, load};
 use crate::pace::Pace;
 use crate::parts;
 use crate::record::Record;
 use crate::replay::{Mirror, PageChanges, has_pages};
 use crate::writing::{Runs, cluster_time, write};
 
-/// Of a request's 16 MiB. The rest is for keys.
-const INLINE_BYTES: usize = 8 << 20;
+/// Of the requests of a slot that needs several.
+const SPLIT_BYTES: usize = 8 << 20;
+/// Of a request's 16 MiB.
 const REQUEST_BYTES: usize = 15 << 20;
 const REQUEST_KEYS: usize = 65_530;
 /// A value that is moved counts three times in a request's budget.
@@ -35,6 +41,9 @@ const LIGHT_COLLECTION_BYTES: usize = 128 << 10;
 const CAREFUL_COLLECTION_BYTES: usize = 1 << 20;
 /// A staging key's name would take more room than a shorter value.
 const SHORTEST_STAGED: usize = 64;
+const PACK_BYTES: usize = 512 << 10;
+/// Of a key, as an argument.
+const FRAMING_BYTES: usize = 10;
 const LONGEST_PATCH: usize = 1 << 20;
 /// A collection with fewer entries is written whole, which needs no read.
 const FEWEST_PATCHED: u64 = 256;
@@ -55,12 +64,27 @@ enum Body {
     Put(Bytes),
     Patch(Patch),
     Move(Bytes),
+    /// The pack's number in its request, and the value's place in that.
+    Packed(usize, Range<usize>),
+}
+
+/// What the earlier tries of a slot have shown.
+#[derive(Clone, Copy, Default)]
+struct Caution {
+    /// No patches, and few collections that are built in the request.
+    is_careful: bool,
+    /// Its owner is of 0.5.0, or takes no value as long as a pack.
+    shuns_packs: bool,
 }
 
 #[derive(Default)]
 struct Draft {
     /// Each key, kind and deadline.
     edits: Vec<(Bytes, u8, u64, Body)>,
+    /// Each one's key and value.
+    packs: Vec<(Bytes, Vec<u8>)>,
+    /// Of the values that it holds itself.
+    inline_bytes: usize,
     keys: usize,
     bytes: usize,
     collection_bytes: usize,
@@ -71,29 +95,62 @@ struct Request {
     slot: u16,
     /// All but the version.
     words: Vec<Bytes>,
+    has_packs: bool,
 }
 
 impl Writer<'_> {
     pub fn write(&self, cluster: &mut Cluster, slots: &[(&u16, &Slot)]) -> Result<()> {
-        let mut unwritten = slots.to_vec();
+        let mut unwritten =
+            BTreeMap::from_iter(slots.iter().map(|&(&number, slot)| (number, (slot, Caution::default()))));
         for tries in 0.. {
-            let (mut requests, mut failed) = (Vec::new(), Vec::new());
-            for &(&number, slot) in &unwritten {
-                let mut own = self.requests(cluster, number, slot, tries > 0)?;
-                requests.extend(own.pop());
-                // They share a fence, so they cannot go together.
-                own.into_iter()
-                    .try_for_each(|request| send(cluster, &[request]).map(|it| failed.extend(it)))?;
+            let mut staged = BTreeMap::new();
+            let outcome = self.try_to_write(cluster, &unwritten, &mut staged);
+            let has_failed =
+                |slot: &u16| outcome.as_ref().map_or(true, |failed| failed.iter().any(|it| it.slot == *slot));
+            let left = staged.into_iter().filter(|(slot, _)| has_failed(slot));
+            let left = left.flat_map(|(slot, count)| (0..count).map(move |number| staging_key(slot, number)));
+            let deleted = delete(cluster, &Vec::from_iter(left));
+            unwritten.retain(|slot, _| has_failed(slot));
+            for Refusal { slot, text, blames_packs } in outcome.and_then(|failed| deleted.map(|()| failed))? {
+                ensure!(tries < TRIES, "cannot write slot {slot}: {text}");
+                let (_, caution) = unwritten.get_mut(&slot).expect("it has failed");
+                *if blames_packs { &mut caution.shuns_packs } else { &mut caution.is_careful } = true;
             }
-            failed.extend(send(cluster, &requests)?);
-            match failed.first() {
-                None => break,
-                Some((slot, refusal)) if tries == TRIES => bail!("cannot write slot {slot}: {refusal}"),
-                Some(_) => unwritten.retain(|(slot, _)| failed.iter().any(|(other, _)| other == *slot)),
+            if unwritten.is_empty() {
+                break;
             }
         }
         self.pace.spend(slots.iter().map(|(_, slot)| (slot.keys.len(), slot.bytes)));
         Ok(())
+    }
+
+    /// `staged` is told how many staging keys each slot may have.
+    fn try_to_write(
+        &self,
+        cluster: &mut Cluster,
+        slots: &BTreeMap<u16, (&Slot, Caution)>,
+        staged: &mut BTreeMap<u16, usize>,
+    ) -> Result<Vec<Refusal>> {
+        let (mut requests, mut failed) = (Vec::new(), Vec::new());
+        for (&number, &(slot, caution)) in slots {
+            let (mut own, records) = self.requests(cluster, number, slot, caution)?;
+            staged.insert(number, records.len());
+            let replies = load(cluster, &records, Existing::Followed, self.pace)?;
+            if let Some(Value::Error(text)) = replies.iter().find(|it| matches!(it, Value::Error(_))) {
+                let text = printable(text);
+                ensure!(
+                    text.contains("limit") && own.iter().any(|it| it.has_packs),
+                    "cannot write slot {number}: {text}"
+                );
+                failed.push(Refusal { slot: number, text, blames_packs: true });
+                continue;
+            }
+            requests.extend(own.pop());
+            // They share a fence, so they cannot go together.
+            own.into_iter().try_for_each(|request| send(cluster, &[request]).map(|it| failed.extend(it)))?;
+        }
+        failed.extend(send(cluster, &requests)?);
+        Ok(failed)
     }
 
     /// The whole of a collection that has pages, or else the value as it is.
@@ -124,26 +181,42 @@ impl Writer<'_> {
         })
     }
 
-    /// Only one, unless the slot's changes are beyond what any request can do.
+    /// Only one, unless the slot's changes are beyond what any request can do. The records must be loaded first.
     fn requests(
         &self,
         cluster: &mut Cluster,
         number: u16,
         slot: &Slot,
-        is_careful: bool,
-    ) -> Result<Vec<Request>> {
-        let (mut requests, mut draft, mut staged) = (Vec::new(), Draft::default(), Vec::new());
+        Caution { is_careful, shuns_packs }: Caution,
+    ) -> Result<(Vec<Request>, Vec<Record>)> {
+        let (mut drafts, mut draft, mut staged) = (Vec::new(), Draft::default(), Vec::new());
+        // A large collection is moved by its head.
+        let length_of = |stored: &Option<Stored>| {
+            stored.as_ref().filter(|stored| !is_large(stored)).map_or(0, |stored| stored.bytes.len())
+        };
+        let all_values: usize = slot.keys.values().map(length_of).sum();
+        let all_names: usize = slot
+            .keys
+            .keys()
+            .map(|key| key.len() + FRAMING_BYTES + Edit::MOST_BYTES + Action::UNPACK_BYTES)
+            .sum();
         // Staging would then only write everything twice.
-        let must_split = slot.keys.len() > REQUEST_KEYS || slot.bytes > INLINE_BYTES + MOVED_BYTES;
+        let must_split = slot.keys.len() > REQUEST_KEYS
+            || all_values > SPLIT_BYTES + MOVED_BYTES
+            || all_names > REQUEST_BYTES;
+        let mut staging_keys = (0..).map(|count| staging_key(number, count));
+        let mut staging_key = || staging_keys.next().expect("they never end");
         for (key, stored) in &slot.keys {
             let is_dear = |draft: &Draft| is_careful && draft.collection_bytes >= CAREFUL_COLLECTION_BYTES;
-            let has_room = |draft: &Draft, bytes| draft.bytes + bytes <= INLINE_BYTES;
+            let has_room = |draft: &Draft, bytes| match must_split {
+                true => draft.bytes + bytes <= SPLIT_BYTES,
+                false => all_names + draft.inline_bytes + bytes <= REQUEST_BYTES,
+            };
             let is_full = draft.keys + 2 > REQUEST_KEYS
-                || draft.bytes >= REQUEST_BYTES
-                || draft.moved_bytes >= MOVED_BYTES;
-            let length = stored.as_ref().map_or(0, |stored| stored.bytes.len());
-            if is_full || must_split && (is_dear(&draft) || !has_room(&draft, length)) {
-                requests.push(std::mem::take(&mut draft).finish(number));
+                || draft.bytes >= REQUEST_BYTES + PACK_BYTES
+                || draft.moved_bytes > MOVED_BYTES;
+            if is_full || must_split && (is_dear(&draft) || !has_room(&draft, length_of(stored))) {
+                drafts.push(std::mem::take(&mut draft));
             }
             let Some(stored) = stored else {
                 draft.add(key, 0, 0, Body::Delete);
@@ -155,55 +228,83 @@ impl Writer<'_> {
                 continue;
             }
             let (record, is_collection) = (self.record(key, stored)?, is_collection(stored.kind));
-            let fits = has_room(&draft, record.value.len()) || record.value.len() < SHORTEST_STAGED;
-            let body = if fits && !(is_collection && is_dear(&draft)) && !parts::is_large(&record) {
+            let (length, shortest) =
+                (record.value.len(), if shuns_packs { SHORTEST_STAGED } else { Action::UNPACK_BYTES });
+            let may_be_built = !(parts::is_large(&record) || is_collection && is_dear(&draft));
+            let body = if may_be_built && (has_room(&draft, length) || length < shortest) {
                 Body::Put(record.value)
-            } else if let Some(record) = for_staging(cluster, number, record)? {
-                draft.moved_bytes += if is_collection { 0 } else { record.value.len() };
-                Body::Move(staged.push_mut(record).key.clone())
-            } else {
+            } else if may_be_built && !shuns_packs && length <= PACK_BYTES / 2 {
+                draft.pack(&record.value, &mut staging_key)
+            } else if has_ended(&record, cluster_time(cluster)?) {
                 Body::Delete
+            } else {
+                draft.moved_bytes += if is_collection { 0 } else { length };
+                Body::Move(staged.push_mut(Record { key: staging_key(), ..record }).key.clone())
             };
             draft.add(key, stored.kind, stored.deadline_ms, body);
         }
-        requests.push(draft.finish(number));
-        for reply in load(cluster, &staged, Existing::Followed, self.pace)? {
-            if let Value::Error(text) = reply {
-                bail!("cannot write slot {number}: {}", printable(&text));
-            }
+        drafts.push(draft);
+        for (key, value) in drafts.iter_mut().flat_map(|draft| &mut draft.packs) {
+            let value = std::mem::take(value).into();
+            staged.push(Record { key: key.clone(), kind: STRING, deadline_ms: 0, value });
         }
-        Ok(requests)
+        for record in &mut staged {
+            record.deadline_ms = cluster_time(cluster)? + STAGING_LIFE.as_millis() as u64;
+        }
+        Ok((drafts.into_iter().map(|draft| draft.finish(number)).collect(), staged))
     }
 }
 
-/// `None` for a hash whose fields have all expired, which would leave no staging key.
-fn for_staging(cluster: &mut Cluster, slot: u16, record: Record) -> Result<Option<Record>> {
-    let (now_ms, parts) = (cluster_time(cluster)?, parts::of_record(&record));
-    let has_ended = Lifetime::of(record.kind, None, &parts[0]).end_ms.is_some_and(|end_ms| end_ms <= now_ms);
-    let deadline_ms = now_ms + STAGING_LIFE.as_millis() as u64;
-    Ok((!has_ended).then(|| Record { key: parts::staging_key(slot), deadline_ms, ..record }))
+pub(super) fn is_large(stored: &Stored) -> bool {
+    let &Stored { kind, deadline_ms, ref bytes } = stored;
+    kind != STRING && parts::is_large(&Record { key: Bytes::new(), kind, deadline_ms, value: bytes.clone() })
+}
+
+fn staging_key(slot: u16, number: usize) -> Bytes {
+    Database::own_key(tag_of(slot), &format!("staged:{number}"))
+}
+
+/// True of a hash whose fields have all expired, which would leave no staging key.
+fn has_ended(record: &Record, now_ms: u64) -> bool {
+    Lifetime::of(record.kind, None, &parts::of_record(record)[0])
+        .end_ms
+        .is_some_and(|end_ms| end_ms <= now_ms)
 }
 
 impl Draft {
+    fn pack(&mut self, value: &[u8], staging_key: impl FnOnce() -> Bytes) -> Body {
+        if self.packs.last().is_none_or(|(_, pack)| pack.len() + value.len() > PACK_BYTES) {
+            let (key, _) = self.packs.push_mut((staging_key(), Vec::new()));
+            self.keys += 1;
+            self.bytes += key.len() + FRAMING_BYTES;
+        }
+        let number = self.packs.len() - 1;
+        let (_, pack) = &mut self.packs[number];
+        pack.extend_from_slice(value);
+        self.moved_bytes += value.len();
+        Body::Packed(number, pack.len() - value.len()..pack.len())
+    }
+
     fn add(&mut self, key: &Bytes, kind: u8, deadline_ms: u64, body: Body) {
-        /// Of a key, as an argument.
-        const FRAMING_BYTES: usize = 10;
-        let (keys, bytes) = match &body {
-            Body::Delete => (1, 0),
-            Body::Put(value) => (1, value.len()),
-            Body::Patch(patch) => (1, patch.0.len()),
-            Body::Move(staging) => (2, staging.len()),
+        let (keys, bytes, built_bytes) = match &body {
+            Body::Delete => (1, 0, 0),
+            Body::Put(value) => (1, value.len(), value.len()),
+            Body::Patch(patch) => (1, patch.0.len(), patch.0.len()),
+            Body::Move(staging) => (2, staging.len(), staging.len()),
+            Body::Packed(_, place) => (1, Action::UNPACK_BYTES, place.len()),
         };
         self.keys += keys;
         self.bytes += key.len() + keys * FRAMING_BYTES + Edit::MOST_BYTES + bytes;
-        self.collection_bytes += if is_collection(kind) { bytes } else { 0 };
+        self.inline_bytes += if matches!(body, Body::Packed(..)) { 0 } else { bytes };
+        self.collection_bytes += if is_collection(kind) { built_bytes } else { 0 };
         self.edits.push((key.clone(), kind, deadline_ms, body));
     }
 
     fn finish(self, slot: u16) -> Request {
         let is_read = |(_, _, _, body): &&(_, _, _, Body)| matches!(body, Body::Patch(_) | Body::Move(_));
-        let (mut read, mut others, mut edits) = (Vec::new(), Vec::new(), Vec::with_capacity(self.bytes));
-        let read_count = self.edits.iter().filter(is_read).count();
+        let mut read = Vec::from_iter(self.packs.iter().map(|(key, _)| key.clone()));
+        let (mut others, mut edits) = (Vec::new(), Vec::with_capacity(self.bytes));
+        let read_count = read.len() + self.edits.iter().filter(is_read).count();
         let number = |keys: &mut Vec<Bytes>, before: usize, key: &Bytes| {
             keys.push(key.clone());
             (before + keys.len()) as u32
@@ -213,6 +314,10 @@ impl Draft {
                 Body::Delete => (number(&mut others, read_count, key), Action::Delete),
                 Body::Put(value) => (number(&mut others, read_count, key), Action::Put(value)),
                 Body::Patch(patch) => (number(&mut read, 0, key), Action::Patch(&patch.0)),
+                Body::Packed(pack, place) => {
+                    let [from, offset, length] = [1 + pack, place.start, place.len()].map(|it| it as u32);
+                    (number(&mut others, read_count, key), Action::Unpack { from, offset, length })
+                }
                 Body::Move(staging) => {
                     (number(&mut others, read_count, key), Action::Move(number(&mut read, 0, staging)))
                 }
@@ -223,26 +328,34 @@ impl Draft {
         let name = if is_light { "TENURE.APPLY" } else { "TENURE.MERGE" };
         let start = [name.into(), (1 + self.keys).to_string().into(), fence_of(slot)];
         let end = [read_count.to_string().into(), edits.into()];
-        Request { slot, words: start.into_iter().chain(read).chain(others).chain(end).collect() }
+        let words = start.into_iter().chain(read).chain(others).chain(end).collect();
+        Request { slot, words, has_packs: !self.packs.is_empty() }
     }
 }
 
-/// Returns the slots that are worth another try, with why they failed.
-fn send(cluster: &mut Cluster, requests: &[Request]) -> Result<Vec<(u16, String)>> {
+/// Of a request that is worth another try.
+struct Refusal {
+    slot: u16,
+    text: String,
+    blames_packs: bool,
+}
+
+fn send(cluster: &mut Cluster, requests: &[Request]) -> Result<Vec<Refusal>> {
     let fences = Vec::from_iter(requests.iter().map(|request| &request.words[2]));
     let words = |index: usize, _| requests[index].words.iter().map(|word| &word[..]).collect();
     let mut failed = Vec::new();
-    for (Request { slot, .. }, reply) in
+    for (&Request { slot, has_packs, .. }, reply) in
         requests.iter().zip(write(cluster, &fences, Runs::AtLeastOnce, words)?)
     {
         match reply {
             Value::Status(_) => {}
-            Value::Error(text)
-                if text.starts_with(b"DIFFERS") || printable(&text).contains(" the limit of ") =>
-            {
-                failed.push((*slot, printable(&text)))
+            Value::Error(text) => {
+                let text = printable(&text);
+                let blames_packs = has_packs && text.starts_with("ERR syntax");
+                let may_pass = blames_packs || text.starts_with("DIFFERS") || text.contains(" the limit of ");
+                ensure!(may_pass, "cannot write slot {slot}: {text}");
+                failed.push(Refusal { slot, text, blames_packs });
             }
-            Value::Error(text) => bail!("cannot write slot {slot}: {}", printable(&text)),
             _ => bail!("the reply to TENURE.APPLY is malformed"),
         }
     }

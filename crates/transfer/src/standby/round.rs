@@ -13,11 +13,11 @@ use crate::replay::PageChanges;
 /// It takes no more batches beyond these, so only a single batch can be too much for a slot's request.
 const SLOT_BYTES: usize = 4 << 20;
 const SLOT_KEYS: usize = 16_000;
-const ROUND_BYTES: usize = 128 << 20;
+pub(super) const ROUND_BYTES: usize = 128 << 20;
 /// With the states that later ones have replaced. A writer that is killed loses no more reading than this.
 const MOST_TAKEN_BYTES: usize = 16 * ROUND_BYTES;
 /// What a key or a page takes in memory, besides its bytes.
-const ENTRY_BYTES: usize = 160;
+pub(super) const ENTRY_BYTES: usize = 160;
 
 #[derive(Default)]
 pub(super) struct Slot {
@@ -53,11 +53,6 @@ impl Round {
 
     pub fn is_full(&self) -> bool {
         self.bytes() >= ROUND_BYTES || self.taken_bytes >= MOST_TAKEN_BYTES
-    }
-
-    /// So much that it is written even in the middle of a partition's copy.
-    pub fn is_overfull(&self) -> bool {
-        self.bytes() >= 2 * ROUND_BYTES
     }
 
     /// Whether it should be written first.

@@ -9,7 +9,7 @@ use anyhow::{Context, Error, Result, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tenure_archive::Second;
-use tenure_commands::Database;
+use tenure_commands::{Database, StandbyKey};
 use tenure_resp::{SLOT_COUNT, Value, key_slot, tag_of};
 
 use super::marks;
@@ -29,7 +29,7 @@ const WORRYING_LAG_SECONDS: u64 = 30;
 
 /// It has the catalog's slot, where `DBSIZE` leaves the cluster's own keys out.
 pub fn state_key() -> Bytes {
-    Database::own_key(Database::COUNT.into(), "standby")
+    StandbyKey::State.with_tag(Database::COUNT)
 }
 
 /// It is never stored, and only has a version.
