@@ -168,7 +168,8 @@ Read these first, in order.
 | [waiting-and-publishing](waiting-and-publishing.md) | Waiting, publishing, and what else applications need |
 | [a-script-waits-for-its-messages](a-script-waits-for-its-messages.md) | Why a script's reply waits for its messages |
 | [sharded-subscriptions](sharded-subscriptions.md) | Where a cluster client's sharded subscription lives |
-| [giving-up](giving-up.md) | One rule decides whether a write's client has given up |
+| [giving-up](giving-up.md) | How 0.5.0 decided whether a write's client had given up |
+| [giving-up-by-order](giving-up-by-order.md) | The order of events decides that, and no age |
 | [users](users.md) | Users and their rights |
 | [bullmq-rate](bullmq-rate.md) | Why BullMQ is slower than on Valkey |
 

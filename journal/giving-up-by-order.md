@@ -58,6 +58,7 @@ A time-out may be of any length (B560), and the whole cluster may be on one paus
   The searches (S146, S301) and the checks for a pause (S280, S293, S294) stay, to find those. They go by time, and can only add doubt. They miss a sender that stops for 50 ms, a backlog of over 32 MiB, and one whose node kept working.
   In the last case replies are flowing, and the first after a close draws a reset. So at most one window of writes is exposed.
   Searching whenever a connection with a backlog meets another's write would need no clock. But each search takes 3 ms or more, so deep pipelines on shared keys would crawl. It was not built.
+- **A connection that arrives late,** with its write and its close, as from a proxy that was slow to dial. It is the same bytes at the same times as `nc -N`. The excuse by age let it through too.
 - **A half-closed write is refused where the order is unknown.** That is after its partition has moved, on a channel that is newer than the connection, and when 131,072 other keys have been written since the front's reading. A second try passes.
   It is also refused if it has been held for 100 ms while its owner changes, within a second of a pause of its front, and at a narrow door. Those refusals only save work.
 - **An abandoned write now runs if nobody has written its key,** where it used to be dropped after 100 ms. Its outcome was always unknown. But a client that resends it elsewhere has it applied twice somewhat more often.

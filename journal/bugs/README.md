@@ -63,7 +63,6 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B423](B423-waiter-of-two-keys-passes.md) | A client that waits for two keys passes an earlier one | Not if a push comes during its try |
 | [B444](B444-celery-exits-after-outage.md) | A Celery worker exited for good after an outage of 5 s | Not for a worker with a write in flight |
 | [B529](B529-full-pool-refuses-expire.md) | A full pool refused `EXPIRE`, and `status` did not say that it was full | A run of them can still get `OOM` |
-| [B560](B560-hasty-write-lands-late.md) | A write with a short time-out landed late | Time-outs under 200 ms are against [an assumption](../../docs/promises.md#assumptions) |
 
 ## Fixed
 
@@ -335,6 +334,15 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B1042](B1042-import-from-redis-6-extends-deadlines.md) | An import from Redis 6 lengthened lifetimes |
 | [B1043](B1043-export-refuses-a-trimmed-stream.md) | A stream with trimmed pending entries stopped every export |
 | [B1044](B1044-import-misses-its-first-eviction.md) | An import made its source evict a key, and exited 0 |
+| [B560](B560-hasty-write-lands-late.md) | A write with a short time-out landed late |
+| [B900](B900-write-in-the-same-turn-lands-late.md) | A write that was given up undid a later one, if a node met both in one turn |
+| [B901](B901-slow-bulletin-hides-a-pause.md) | One slow bulletin hid a gateway's pause |
+| [B902](B902-slow-clock-hides-a-pause.md) | A slow memory node hid a compute node's pause |
+| [B905](B905-pause-resets-loaders.md) | A short pause made a gateway reset its bulk loaders |
+| [B997](B997-late-first-request-is-refused.md) | A half-close with a late first request was refused |
+| [B1003](B1003-pauses-stop-a-gateway.md) | Short pauses stopped a gateway altogether |
+| [B1060](B1060-hang-up-behind-a-waiting-write.md) | A hang-up was not looked for behind a write that had been taken |
+| [B1061](B1061-waiting-write-outlasts-a-move.md) | A node's own write could wait while its partition left and came back |
 
 ## What the fixes still lack
 

@@ -3,6 +3,7 @@
 Steps: flood one node's any-key port in pulses. Other clients send it some hundreds of `GET`s and then `SET key old`, close
 after 210 ms, and have `SET key new` acknowledged through a second node.
 Right: every such key ends as `new`. With --control there is no flood. It needs luck, and about three cores.
+With --brief there are only three pulses.
 """
 
 import collections
@@ -11,6 +12,7 @@ import multiprocessing
 import random
 import select
 import socket
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -19,7 +21,7 @@ from harness.fleet import Fleet
 from harness.protocol import Connection, encode
 from harness.script import main
 
-SECONDS, CLIENTS, TIME_OUT = 60, 24, 0.21
+SECONDS, CLIENTS, TIME_OUT = 18 if "--brief" in sys.argv else 60, 24, 0.21
 
 
 def flood(address, pipeline, end):

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.checks import judge
 from harness.cluster import Cluster
-from harness.protocol import Connection
+from harness.protocol import Connection, Error
 from harness.script import main
 
 CLIENTS = 40
@@ -26,8 +26,10 @@ def case(lab, control):
     for connection in connections:
         connection.send(commands)
     with ThreadPoolExecutor(CLIENTS) as threads:
-        closed = sum(threads.map(lambda it: len(it.read_some(len(commands))) < len(commands), connections))
-    return judge(not closed, f"{closed} of {CLIENTS} clients were closed")
+        replies = list(threads.map(lambda it: it.read_some(len(commands)), connections))
+    closed = sum(len(some) < len(commands) for some in replies)
+    failed = sum(any(isinstance(reply, Error) for reply in some) for some in replies)
+    return judge(not closed and not failed, f"of {CLIENTS} clients, {closed} were closed and {failed} got errors")
 
 
 main(case)
