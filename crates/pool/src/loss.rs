@@ -124,8 +124,10 @@ async fn insist_on_loss<Failure: Display>(
         return Err(error.into());
     }
     if !pool.needs_witnesses() && !prepare(&without_refused(pool).await?, id, lacks_data).await? {
+        let replacement = address.filter(|_| pool.failure(id).is_some_and(|it| it.is_empty_disk()));
+        let flags = replacement.map(|at| format!(" --lost {id} --address {at}")).unwrap_or_default();
         return Err(AdminError::Invalid(format!(
-            "all that memory node {id} held has another copy, so there is no loss to accept; run `tenure repair`"
+            "all that memory node {id} held has another copy, so there is no loss to accept; run `tenure repair{flags}`"
         )));
     }
     Ok(pool.failure(id).is_some())

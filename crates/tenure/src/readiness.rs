@@ -110,10 +110,13 @@ async fn await_service(pool: &Pool) {
 
 /// A worker that does not beat may only be paused. One has ended if it has left the board, or nothing listens at its address.
 async fn have_all_ended(board: &Overview) -> bool {
-    let is_refused = async |address: &str| {
-        let knock = async { Stream::connect(address)?.write_all(b"PING\r\n").await };
-        matches!(timeout(LEAST_PAUSE, knock).await, Some(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
-    };
-    let refusals = join_all(board.reports.values().map(|report| is_refused(&report.identity.address))).await;
+    let refusals =
+        join_all(board.reports.values().map(|report| refuses_connections(&report.identity.address))).await;
     refusals.into_iter().all(|is_refused| is_refused)
+}
+
+/// A paused process's kernel still accepts them.
+pub async fn refuses_connections(address: &str) -> bool {
+    let knock = async { Stream::connect(address)?.write_all(b"PING\r\n").await };
+    matches!(timeout(LEAST_PAUSE, knock).await, Some(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
 }

@@ -4,12 +4,17 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tenure_commands::{Call, Database, find_by_full_name};
+use tenure_commands::{Call, Command, Database, commands};
 
 use crate::check::Effort;
 use crate::{Denial, Selector, User};
 
 const MOST_RECENT: usize = 16;
+/// What a gateway's user needs, besides the commands that a script could run.
+const FOR_GATEWAYS: [&str; 5] =
+    ["tenure.peer", "function|load", "function|delete", "function|flush", "config|set"];
+/// Those of the latter that came after release 0.4.0. They reach no data that the others do not.
+const NEWER_THAN_GATEWAYS: [&str; 2] = ["tenure.apply", "tenure.merge"];
 
 thread_local! {
     static RECENT: RefCell<VecDeque<Arc<Rights>>> = RefCell::default();
@@ -26,6 +31,12 @@ pub struct Rights {
     /// How many rules they have for keys and channels, and how many of those are slow.
     pub(crate) globs: usize,
     pub(crate) automata: usize,
+}
+
+/// It never grows, or an upgrade would lock out the gateways of a file that names each command.
+fn needed_by_gateways() -> impl Iterator<Item = &'static Command> {
+    let is_scripts = |it: &Command| it.runs_in_scripts() && !NEWER_THAN_GATEWAYS.contains(&it.name);
+    commands().filter(move |command| is_scripts(command) || FOR_GATEWAYS.contains(&command.name))
 }
 
 impl Rights {
@@ -78,11 +89,7 @@ impl Rights {
 
     /// A gateway's orders are not checked, and can write any key and the catalog.
     pub fn suffice_for_gateway(&self) -> bool {
-        let needed = ["tenure.peer", "function|load", "function|delete", "function|flush", "config|set"]
-            .map(|name| find_by_full_name(name.as_bytes()).expect("it is in the table"));
-        self.selectors
-            .iter()
-            .any(|it| it.reaches_all_data() && needed.iter().all(|command| it.has_command(command)))
+        self.selectors.iter().any(|selector| selector.reaches_all_data_by(needed_by_gateways()))
     }
 
     /// Whether listings and events may name the key.
@@ -107,5 +114,22 @@ mod tests {
         for rule in ["-function|load", "-function|delete", "-function|flush", "-config|set", "-tenure.peer"] {
             assert!(!suffices(rule), "{rule}");
         }
+    }
+
+    #[test]
+    fn a_gateway_needs_no_more_than_it_did_in_release_0_4_0() {
+        let own = [
+            "peer", "dump", "load", "loadnx", "loadpart", "adopt", "adoptnx", "unload", "version", "publish",
+        ];
+        let own = String::from_iter(own.map(|name| format!(" +tenure.{name}")));
+        let rights = Rights::from_text(&format!("u ~* &* +@all -@admin +config|set{own}")).unwrap();
+        assert!(rights.suffice_for_gateway() && !rights.reach_all_data);
+        assert_eq!(needed_by_gateways().count(), 215, "list a new command in NEWER_THAN_GATEWAYS");
+    }
+
+    #[test]
+    fn a_file_may_grant_a_command_of_a_later_release_but_not_forbid_an_unknown_one() {
+        assert!(Rights::from_text("u +tenure.later").is_some());
+        assert!(Rights::from_text("u -tenure.laod").is_none() && Rights::from_text("u +later").is_none());
     }
 }

@@ -104,6 +104,8 @@ impl Selector {
             subcommands(command).map(|(_, subcommand)| subcommand).chain([command]).for_each(set);
         } else if name.starts_with("select|") {
             return Err("a rule for a first argument is not supported; name databases as in db=1,2".into());
+        } else if is_allowed && name.starts_with("tenure.") {
+            // It may be a later release's, and one file must suit both. A misspelt grant only allows less.
         } else if !is_absent(name) {
             return Err(format!("there is no command or subcommand {name:?}"));
         }
@@ -199,10 +201,14 @@ impl Selector {
 
     /// Whether it allows all that a script could do.
     pub(crate) fn reaches_all_data(&self) -> bool {
+        self.reaches_all_data_by(commands().filter(|command| command.runs_in_scripts()))
+    }
+
+    pub(crate) fn reaches_all_data_by(&self, mut needed: impl Iterator<Item = &'static Command>) -> bool {
         self.databases == ALL_DATABASES
             && self.has_key(Glob::is_all, true, true)
             && self.channels.iter().any(Glob::is_all)
-            && commands().filter(|command| command.runs_in_scripts()).all(|command| self.has_command(command))
+            && needed.all(|command| self.has_command(command))
     }
 
     /// Rules that would make it again, by the names that `ACL GETUSER` gives them.

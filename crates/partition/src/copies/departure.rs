@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tenure_host::{now, sleep};
+use tenure_host::{hooks, now, sleep};
 use tenure_pool::{AdminError, Lane, MemberId, PartitionId, Pool, Sharing};
 
+use super::absence::members_that_write;
 use super::partners::insist_on_no_old_partner;
-use super::{RepairError, Wholeness, survey};
+use super::{RepairError, survey};
 use crate::authority::{Recovery, read_root};
 use crate::check::check_ends;
 use crate::index::Inherited;
@@ -30,28 +31,10 @@ const SEATS_PAUSE: Duration = Duration::from_millis(250);
 pub async fn declare_lost(pool: &Pool, member: MemberId, address: Option<&str>) -> Result<bool, RepairError> {
     insist_on_two_copies(pool)?;
     let check = async || {
-        refuse_other_losses(&without_other_empty_disks(pool, member)?, member).await?;
+        refuse_other_losses(pool, member).await?;
         insist_on_no_old_partner(pool, member, &survey(pool).await).await
     };
     tenure_pool::declare_lost(pool, member, address, check, format_member).await
-}
-
-/// A machine that comes back empty has several members, and each would wait for the others. If every key can do
-/// without them all, it can without any.
-fn without_other_empty_disks(pool: &Pool, member: MemberId) -> Result<Pool, AdminError> {
-    let mut rest = pool.clone();
-    if is_known_empty(pool, member) {
-        for other in
-            pool.members().into_iter().filter(|&other| other != member && is_known_empty(pool, other))
-        {
-            rest = rest.without(other)?;
-        }
-    }
-    Ok(rest)
-}
-
-fn is_known_empty(pool: &Pool, member: MemberId) -> bool {
-    pool.failure(member).is_some_and(|failure| failure.is_empty_disk())
 }
 
 /// Does that for each member whose disk is empty, and returns them. A disk that is only damaged is mended.
@@ -143,8 +126,14 @@ fn insist_on_two_copies(pool: &Pool) -> Result<(), RepairError> {
 
 /// Fails unless every key can do without the member.
 pub(super) async fn refuse_other_losses(pool: &Pool, member: MemberId) -> Result<(), RepairError> {
-    let (found, rest) = (survey(pool).await, pool.without(member).map_err(AdminError::from)?);
-    let Err((partition, cause)) = try_without(&rest, member, found).await else { return Ok(()) };
+    let Err((partition, cause)) = try_without(pool, member).await? else { return Ok(()) };
+    // C85: members that are away together, such as a machine's, would each wait for the others. If every key can do without
+    // them all, it can without any.
+    let present = members_that_write(pool).await?;
+    let is_another_away = pool.members().into_iter().any(|other| other != member && present.is_lost(other));
+    if is_another_away && !hooks::sabotaged("C85") && try_without(&present, member).await?.is_ok() {
+        return Ok(());
+    }
     tracing::info!("without memory node {member}: {cause}");
     let is_down = |&other: &MemberId| pool.failure(other).is_some_and(|failure| !failure.is_permanent());
     let down = pool.members().into_iter().filter(|&other| other != member).find(is_down);
@@ -153,10 +142,11 @@ pub(super) async fn refuse_other_losses(pool: &Pool, member: MemberId) -> Result
 
 /// Where the seats hint at another loss, everything is read. Where no owner has checked the copies since a memory node
 /// last restarted or went away, their ends are.
-async fn try_without(rest: &Pool, member: MemberId, found: Wholeness) -> Result<(), (PartitionId, String)> {
+async fn try_without(pool: &Pool, member: MemberId) -> Result<Result<(), (PartitionId, String)>, AdminError> {
+    let (found, rest) = (survey(pool).await, &pool.without(member)?);
     let Some(&partition) = found.other_losses.get(&member) else {
         let unchecked = found.unchecked_on.get(&member).map_or(&[][..], Vec::as_slice);
-        return check_ends(rest, unchecked).await.map_err(|(id, error)| (id, error.to_string()));
+        return Ok(check_ends(rest, unchecked).await.map_err(|(id, error)| (id, error.to_string())));
     };
     tracing::info!(
         "partition {partition} may have another loss, so all data is read without memory node {member}"
@@ -165,7 +155,7 @@ async fn try_without(rest: &Pool, member: MemberId, found: Wholeness) -> Result<
         Ok(report) => report.problems.into_iter().next(),
         Err(error) => Some(error.to_string()),
     };
-    cause.map_or(Ok(()), |cause| Err((partition, cause)))
+    Ok(cause.map_or(Ok(()), |cause| Err((partition, cause))))
 }
 
 pub(super) async fn insist_on_room(

@@ -24,7 +24,7 @@ mod steps;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use tenure_host::hooks;
 use tenure_verbs::Secrets;
 
@@ -203,8 +203,21 @@ async fn find_members(
         let (superblock, origin) = disk.superblock_of_any_format().map_err(unusable)?;
         Ok::<_, AdminError>(Some(Found { disk, superblock, origin }))
     };
-    let listed = try_join_all(addresses.iter().map(|address| read(address.as_ref()))).await?;
-    let mut unlisted = Vec::from_iter(listed.into_iter().flatten());
+    let (mut unlisted, mut silence) = (Vec::new(), None);
+    for outcome in join_all(addresses.iter().map(|address| read(address.as_ref()))).await {
+        match outcome {
+            Err(failure @ AdminError::Unreachable { .. }) => silence = silence.or(Some(failure)),
+            found => unlisted.extend(found?),
+        }
+    }
+    // A silent address may be a former member's, and every present one is looked for below. But it may also be where one has
+    // moved, so no disk is rewritten without it.
+    let stays = |found: &Found| {
+        found.origin == Origin::PRESENT && options.copies <= Some(found.superblock.layout.copies)
+    };
+    if let Some(failure) = silence.filter(|_| unlisted.is_empty() || !unlisted.iter().all(stays)) {
+        return Err(failure);
+    }
     let Some(first) = unlisted.iter().find(|found| found.superblock.ready) else {
         return Err(AdminError::Invalid("`tenure init` has not finished on these memory nodes".into()));
     };

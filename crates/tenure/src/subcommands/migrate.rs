@@ -74,7 +74,7 @@ async fn insist_on_readers(pool: &Pool) -> Result<()> {
     ensure!(
         behind.is_empty(),
         "these compute nodes cannot read level {level}: {}. Restart them with this release, and run this again; the \
-         pool stays at level {}",
+         pool stays at level {}. If they have stopped, start one of this release, which will find them dead",
         behind.join(", "),
         pool.level()
     );

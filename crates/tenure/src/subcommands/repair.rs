@@ -62,20 +62,25 @@ pub fn run(args: Args) -> Result<()> {
     args.patience.await_pool(&args.pool)?;
     args.pool.with_pool(async move |pool| {
         pool.keep_to_one_side();
-        if let Some(after) = args.after {
+        // Beside a change of members it is left only once that has been accepted, since a refusal changes nothing.
+        let changes_members = args.lost.is_some() || args.drain.is_some();
+        if let Some(after) = args.after.filter(|_| !changes_members) {
             leave_order(&pool, after).await?;
         }
         if args.cancel {
             return cancel(&pool).await;
         }
-        let has_more_to_do = args.lost.is_some() || args.drain.is_some() || args.watch;
+        let has_more_to_do = changes_members || args.watch;
         // An order alone calls for no reading of every copy.
         if let Some(After(patience)) = args.after.filter(|_| !has_more_to_do)
             && (patience.is_none() || survey(&pool).await.is_whole())
         {
             return Ok(());
         }
-        let lost = args.lost.as_ref().map_or(Ok(Vec::new()), |name| find_members(&pool, name))?;
+        let successors = args.address.map(|it| it.0).unwrap_or_default();
+        let losses =
+            args.lost.as_ref().map_or(Ok(Vec::new()), |name| find_losses(&pool, name, successors))?;
+        let lost = Vec::from_iter(losses.iter().map(|&(member, _)| member));
         if !args.watch {
             insist_on_answers(&pool, pool.members().into_iter().filter(|member| !lost.contains(member)))
                 .await?;
@@ -83,21 +88,8 @@ pub fn run(args: Args) -> Result<()> {
         let mut leaving = pool.leaving();
         if let Some(name) = &args.drain {
             leaving.extend(start_draining(&pool, find_members(&pool, name)?).await?);
-        } else if !lost.is_empty() {
-            let (successors, mut in_service) = (args.address.map(|it| it.0).unwrap_or_default(), Vec::new());
-            ensure!(
-                [0, lost.len()].contains(&successors.len()),
-                "--address needs one port for each of the {} memory nodes; nothing was changed",
-                lost.len()
-            );
-            let successor = |position: usize| successors.get(position).map(String::as_str);
-            let found = lost
-                .iter()
-                .enumerate()
-                .map(|(at, &member)| is_in_service(&pool, member, successor(at), args.patience));
-            for (position, is_in_service) in join_all(found).await.into_iter().enumerate() {
-                in_service.extend(give_up(&pool, lost[position], successor(position), is_in_service).await?);
-            }
+        } else if args.lost.is_some() {
+            let in_service = give_up_all(&pool, &losses, args.patience).await?;
             leaving.extend(start_draining(&pool, in_service).await?);
         } else if !args.watch {
             join_all(pool.members().into_iter().map(|member| args.patience.finds_in_service(&pool, member)))
@@ -113,6 +105,9 @@ pub fn run(args: Args) -> Result<()> {
                 say(format_args!("Memory node {member} has a new disk."))?;
             }
         }
+        if let Some(after) = args.after.filter(|_| changes_members) {
+            leave_order(&pool, after).await?;
+        }
         if args.watch {
             return watch(&pool).await;
         }
@@ -123,6 +118,54 @@ pub fn run(args: Args) -> Result<()> {
             None => Ok(()),
         }
     })
+}
+
+/// A member, and where its replacement is served.
+type Loss = (MemberId, Option<String>);
+
+/// An earlier run may have been interrupted. The members that it replaced are no longer at `name`, and have taken their ports.
+fn find_losses(pool: &Pool, name: &str, mut successors: Vec<String>) -> Result<Vec<Loss>> {
+    let is_taken = |address: &String| {
+        let is_there =
+            |&member: &MemberId| pool.address(member).is_some_and(|it| it.eq_ignore_ascii_case(address));
+        pool.members().into_iter().find(is_there).is_some_and(|member| pool.incarnation(member) > 0)
+    };
+    let lost = match find_members(pool, name) {
+        Err(_) if !successors.is_empty() && successors.iter().all(is_taken) => return Ok(Vec::new()),
+        found => found?,
+    };
+    let count = successors.len();
+    if count > lost.len() {
+        successors.retain(|address| !is_taken(address));
+    }
+    ensure!(
+        count == 0 || successors.len() == lost.len(),
+        "--address needs one port for each of the {} memory nodes; nothing was changed",
+        lost.len()
+    );
+    let mut successors = successors.into_iter();
+    Ok(lost.into_iter().map(|member| (member, successors.next())).collect())
+}
+
+/// Returns those that are to be drained instead.
+async fn give_up_all(pool: &Pool, losses: &[Loss], patience: Patience) -> Result<Vec<MemberId>> {
+    let look =
+        losses.iter().map(|(member, address)| is_in_service(pool, *member, address.as_deref(), patience));
+    let (mut left, mut to_drain) = (Vec::from_iter(losses.iter().zip(join_all(look).await)), Vec::new());
+    while !left.is_empty() {
+        // C19: after restarts, nothing is decided without a decider but its own loss. One of the rest may take its place.
+        let next = left.iter().position(|((member, _), _)| pool.seats(0).contains(member)).unwrap_or(0);
+        let has_begun = left.len() + to_drain.len() < losses.len();
+        let ((member, address), is_in_service) = left.remove(next);
+        to_drain.extend(match give_up(pool, *member, address.as_deref(), is_in_service).await {
+            Err(error) if has_begun => {
+                bail!("what is printed above stands, but for memory node {member}: {error}")
+            }
+            outcome => outcome?,
+        });
+    }
+    to_drain.sort_unstable();
+    Ok(to_drain)
 }
 
 async fn start_draining(pool: &Pool, members: Vec<MemberId>) -> Result<Vec<MemberId>> {
@@ -259,7 +302,12 @@ fn find_members(pool: &Pool, name: &str) -> Result<Vec<MemberId>> {
         addresses.iter().any(|named| named.eq_ignore_ascii_case(address))
             || host.is_some_and(|host| host.eq_ignore_ascii_case(name.trim_matches(['[', ']'])))
     };
-    members.retain(|&member| pool.address(member).is_some_and(|address| is_named(&address)));
+    let is_there = |&member: &MemberId| pool.address(member).is_some_and(|address| is_named(&address));
+    members.retain(is_there);
+    if members.is_empty() {
+        // An earlier run may have removed them.
+        members.extend((0..=u8::MAX.into()).map(MemberId).filter(is_there));
+    }
     ensure!(!members.is_empty(), "the pool has no memory node {name:?}; see `tenure status`");
     ensure!(
         members.len() == 1 || members != pool.members(),

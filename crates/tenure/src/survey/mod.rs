@@ -6,14 +6,14 @@ mod fleet;
 mod questions;
 mod text;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use futures_util::future::{join, join_all, join3};
 use serde::Serialize;
-use tenure_control::{CellId, Node, Overview, State, View, inspect};
+use tenure_control::{CellId, Identity, Node, Overview, Report, State, View, inspect};
 use tenure_fleet::Reply;
 use tenure_host::sleep;
 use tenure_partition::{Wholeness, exposed_bytes, zone_warning};
@@ -23,6 +23,7 @@ use tenure_transfer::standby;
 
 use self::counters::{Counters, HotKey};
 use self::questions::Questioner;
+use crate::readiness::refuses_connections;
 
 /// Several beats, so that a worker which shows none in this time is in trouble.
 const BEAT_WINDOW: Duration = Duration::from_millis(500);
@@ -319,15 +320,20 @@ async fn memory_node(pool: &Pool, member: MemberId) -> MemoryNode {
     }
 }
 
-/// Two looks at the board. One alone would show a fleet that has crashed as it last was.
-/// The addresses of the running compute nodes that do not read `level`.
+/// The addresses of the compute nodes that do not read `level`, and may be running. Silence shows nothing: one may be
+/// paused, or its beats slow. It has ended if its address refuses connections, or the planner has found it dead.
 pub async fn nodes_below(pool: &Pool, level: Level) -> Result<Vec<String>> {
-    let board = Board::watch(pool).await?;
-    let below =
-        board.now.reports.iter().filter(|&(&cell, report)| report.newest_level < level && board.beats(cell));
-    Ok(below.map(|(_, report)| report.identity.address.clone()).collect())
+    let board = &Board::watch(pool).await?;
+    let running = async |(&cell, report): (&CellId, &Report)| {
+        let Identity { node, address, .. } = &report.identity;
+        let is_dead = board.now.view.node(*node).is_some_and(|node| !node.alive);
+        (board.beats(cell) || !is_dead && !refuses_connections(address).await).then(|| address.clone())
+    };
+    let below = board.now.reports.iter().filter(|(_, report)| report.newest_level < level);
+    Ok(BTreeSet::from_iter(join_all(below.map(running)).await.into_iter().flatten()).into_iter().collect())
 }
 
+/// Two looks at the board. One alone would show a fleet that has crashed as it last was.
 struct Board {
     before: Overview,
     now: Overview,

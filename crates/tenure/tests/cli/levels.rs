@@ -124,8 +124,10 @@ fn a_node_that_slept_through_a_raise_stops_and_harms_nothing() {
     write_keys(sleeper_port.address, "old");
     let mut client = Client::connect(sleeper_port.address).unwrap();
     sleeper.signal(Signal::STOP);
-    assert!(site.output(new, "migrate").0);
+    let (has_passed, said) = site.output(new, "migrate");
+    assert!(!has_passed && said.contains(&format!("level {new}: {}.", sleeper_port.address)), "{said}");
     let heir = site.run(new, &format!("compute --listen {}", port.address));
+    eventually("the sleeper to be found dead", || site.output(new, "migrate").0.then_some(()));
     write_keys(port.address, "new");
     eventually("every root to be raised", || {
         seat_versions().iter().all(|&version| version == new).then_some(())
@@ -152,4 +154,18 @@ fn a_later_release_leaves_a_pool_at_its_level_until_it_is_told_to_raise_it() {
     site.add(newest_level());
     check_keys(site.nodes[0].0.address, "new");
     assert!(succeeds(&format!("check --pool {}", site.fleet.pool())).contains("sound"));
+}
+
+#[test]
+fn a_pool_is_raised_after_a_crash_of_its_fleet_and_beside_an_address_that_is_no_members() {
+    let (mut site, new, unused) = (Site::start(1), newest_level() + 1, port());
+    let (_port, mut node) = site.nodes.remove(0);
+    node.signal(Signal::KILL);
+    node.wait();
+    let mut migration =
+        Tenure::start_with(&format!("migrate --pool {},{}", unused.address, site.fleet.pool()), |command| {
+            command.env("TENURE_PRETEND_LEVEL", new.to_string());
+        });
+    assert!(migration.wait().success(), "{}", migration.output());
+    assert!(migration.output().contains(&format!("Migrated the pool: level {new}")));
 }

@@ -10,6 +10,7 @@ mod careless;
 mod checks;
 mod clocks;
 mod clones;
+mod departures;
 mod deposits;
 mod doubts;
 mod feeds;
@@ -277,6 +278,8 @@ pub enum Drill {
     RottenSideLog,
     /// A drill: a member stalls under writes, and then one zone of two is lost for good
     LostZone,
+    /// A drill: one zone of three does not return from a power cut, and is declared lost
+    AbsentZone,
     /// A drill: an owner cuts its log while a check reads it
     CheckedCut,
     /// A drill: memory nodes stop for 20 ms in every 100, together, alone and in turn
@@ -334,7 +337,7 @@ impl Drill {
             EarlierHeir | HalfABatch => Some(2),
             History | LateReader => None,
             RepeatingHeir => Some(2),
-            BridgeOverAGap | RottenSideLog | LostZone | CheckedCut => Some(2),
+            BridgeOverAGap | RottenSideLog | LostZone | AbsentZone | CheckedCut => Some(2),
             Overlaps | Bridges | LeftBridge | Stalls | GatewaysSearch => Some(2),
             DisjointQuorums | ReturnToTheOriginal | TwinInAMove | Clones | PlainCopy | MixedCopies => Some(2),
             OutdatedCopy => Some(2),
@@ -396,6 +399,7 @@ impl Drill {
             Drill::Bridges | Drill::LeftBridge => bridges::apply(setup),
             Drill::BridgeOverAGap | Drill::RottenSideLog | Drill::CheckedCut => bridges::apply(setup),
             Drill::LostZone => deposits::apply(setup),
+            Drill::AbsentZone => departures::apply(setup),
             Drill::Briefings => briefings::apply(setup),
             Drill::Stalls => stalls::apply(setup),
             Drill::SlowCallers => sharing::apply(setup),
@@ -527,6 +531,7 @@ impl Drill {
             Drill::BridgeOverAGap => told(bridges::leave_one_over_a_gap(cluster).await),
             Drill::RottenSideLog => told(bridges::repair_a_side_log(cluster).await),
             Drill::LostZone => told(deposits::lose_a_zone(cluster).await),
+            Drill::AbsentZone => told(departures::lose_a_zone_in_a_power_cut(cluster).await),
             Drill::CheckedCut => told(checks::check_beside_a_cut(cluster).await),
             Drill::Stalls => stalls::write_through_stalls(cluster).await,
             Drill::Repeats => repeats::send_again(cluster).await,
