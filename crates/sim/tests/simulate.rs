@@ -50,6 +50,8 @@ const SABOTAGES: &[&str] = &[
     "S11.paused",
     "S111",
     "H25",
+    "H30",
+    "H31",
     "S123",
     "S124",
     "S125",

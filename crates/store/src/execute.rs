@@ -248,7 +248,7 @@ impl<O: Operation> Ownership<O> {
         if is_unchanged && tells_time {
             return Ok(self.stage_told_time(queues));
         }
-        if is_unchanged && job.access == Access::Overwrite {
+        if is_unchanged && job.access == Access::Overwrite && !hooks::sabotaged("H31") {
             // H31: it has seen no value, but may tell a version, which counts the pending writes.
             return Ok(dependency.max(queues.newest_batch(job)));
         }

@@ -64,7 +64,7 @@ impl<O: Operation> Store<O> {
             if let Changes::Page(_) = changes {
                 ownership.renew_stamp();
             }
-            Ok((changes, if time.is_in_doubt() { 0 } else { time.earliest_ms }))
+            Ok((changes, if time.is_in_doubt() && !hooks::sabotaged("H30") { 0 } else { time.earliest_ms }))
         };
         Ok(self.as_owner(id, read).await?)
     }

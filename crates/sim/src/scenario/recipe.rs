@@ -341,7 +341,7 @@ impl Recipe {
             "S21" | "S21.refused" => Recipe::Drill(Drill::LostAnswers),
             _ if rule.starts_with("S19") => Recipe::Drill(Drill::Pages),
             "S40.gap" | "S40.heir" => Recipe::Drill(Drill::Feed),
-            "H1" | "H1.whole" | "H2" | "H2.stay" | "H5" | "H12" | "H13" | "H21" => {
+            "H1" | "H1.whole" | "H2" | "H2.stay" | "H5" | "H12" | "H13" | "H21" | "H31" => {
                 Recipe::Drill(Drill::History)
             }
             "H1.again" => Recipe::Drill(Drill::RepeatingHeir),
@@ -374,6 +374,7 @@ impl Recipe {
             "S156" => Recipe::Drill(Drill::LaggingFollowers),
             "S36.unknown" | "S36.script" => Recipe::Drill(Drill::OpenWrites),
             "S320" => Recipe::Drill(Drill::AbandonedWatch),
+            "H30" => Recipe::Drill(Drill::FewClocks),
             "S11.own_clock" => Recipe::Drill(Drill::WrongClock),
             "S11.paused" | "S111" | "H25" => Recipe::Drill(Drill::StoppedClock),
             "S15" => Recipe::OldDisk,
