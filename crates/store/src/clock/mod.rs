@@ -14,16 +14,19 @@ mod vote;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::select;
 use futures_util::stream::FuturesUnordered;
 use tenure_host::{Instant, Signal, hooks, machine, now, sleep, spawn, timeout, wall_ms};
 use tenure_partition::Error;
 use tenure_pool::{MemberId, Moment, Pool};
 
 use self::micros::Micros;
+use self::span::Span;
 use self::time_sources::{Reading, TimeSources};
 use self::vote::Verdict;
 
@@ -72,7 +75,7 @@ pub(crate) struct Origin {
 pub struct Clock {
     pool: Pool,
     time_sources: RefCell<TimeSources>,
-    /// Of the newest poll that had an answer, in the order of their arrival.
+    /// Of the newest poll that had an answer, the quickest first.
     readings: RefCell<Vec<Reading>>,
     polled_at: Cell<Option<Instant>>,
     /// `None` until a poll has heard a second clock.
@@ -294,17 +297,30 @@ impl Clock {
     }
 
     /// Whether one clock, on another machine if any answers, has advanced as this worker's has since the last poll.
+    /// Writes wait for this (H25), so a second is asked if the first is slow.
     async fn has_kept_pace(&self) -> bool {
-        let witness = {
+        let (first, second) = {
             let readings = self.readings.borrow();
-            let elsewhere = readings.iter().find(|reading| reading.machine != machine());
-            elsewhere.or(readings.first()).map(|reading| (reading.member, reading.span))
+            let is_all_here = readings.iter().all(|reading| reading.machine == machine());
+            let witnesses = readings.iter().filter(|reading| is_all_here || reading.machine != machine());
+            let mut witnesses = witnesses.map(|reading| (reading.member, reading.span));
+            (witnesses.next(), witnesses.next())
         };
-        let Some((member, polled)) = witness else { return false };
-        let round_trip = Duration::from_millis(polled.most_ms - polled.least_ms);
-        let reading =
-            timeout(STRAGGLER_PATIENCE + round_trip * 2, time_sources::read(&self.pool, member)).await;
-        reading.flatten().is_some_and(|reading| polled.followed_by(reading.span).is_some())
+        let ask = async |(member, polled): (MemberId, Span)| {
+            let round_trip = Duration::from_millis(polled.most_ms - polled.least_ms);
+            let reading =
+                timeout(STRAGGLER_PATIENCE + round_trip * 2, time_sources::read(&self.pool, member)).await;
+            reading.flatten().is_some_and(|reading| polled.followed_by(reading.span).is_some())
+        };
+        let Some(first) = first else { return false };
+        let Some(second) = second else { return ask(first).await };
+        let hedge = async {
+            sleep(self.pool.hedge_after()).await;
+            let has_kept_pace = ask(second).await;
+            self.readings.borrow_mut().sort_by_key(|reading| reading.member == first.0);
+            has_kept_pace
+        };
+        select(pin!(ask(first)), pin!(hedge)).await.factor_first().0
     }
 
     /// False if nobody answered.
