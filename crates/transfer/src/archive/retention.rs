@@ -40,11 +40,11 @@ pub(super) fn enforce(term: &Term, covered: Option<Second>) {
 /// What one step gives up is deleted by a later one, once a stored commit has said so.
 fn step(term: &Term, present: &mut Present) -> Result<()> {
     let (archive, stored) = (&term.archiver.archive, lock(&term.archiver.status).last.clone());
-    let Some(stored) = stored else { return Ok(()) };
     if !archive.is_still_there()? {
         term.fail(anyhow!("the archive {archive} has been deleted or replaced"));
         return Ok(());
     }
+    let Some(stored) = stored else { return Ok(()) };
     // After a pause longer than `--keep`, this archiver's next numbers were free again, and nobody reads its commits.
     if archive.newest()?.is_some_and(|newest| newest.first > stored.number) {
         term.is_over.store(true, Relaxed);

@@ -1,6 +1,8 @@
 //! `tenure rewind`. It makes a whole [`plan`] first, so that no error of the archive's can stop it halfway.
 
+mod finding;
 mod plan;
+mod rights;
 mod start;
 mod target;
 mod watch;
@@ -11,11 +13,12 @@ use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
-use tenure_archive::{Archive, Commit, Missing, Search, Second, Value, run_jobs};
+use tenure_archive::{Archive, Commit, Second, run_jobs};
 use tenure_commands::Database;
 
+use self::finding::Finder;
 use self::plan::{ABSENT, Plan};
 use self::start::Start;
 use self::target::Target;
@@ -24,18 +27,12 @@ use crate::cluster::Cluster;
 use crate::deadlines::time_of;
 use crate::destination::{Existing, Loader, delete};
 use crate::follow::lock;
-use crate::log_page::first_slot;
 use crate::options::Options;
 use crate::pace::Pace;
-use crate::record::Record;
 use crate::selection::{Selection, parse_database};
-use crate::snapshot;
 
 /// A running archiver covers a second within this time of it.
 const USUAL_LAG: Duration = Duration::from_secs(5);
-const SNAPSHOT_TRIES: usize = 20;
-/// An owner keeps no snapshot for a second after it has run out of room.
-const SNAPSHOT_PAUSE: Duration = Duration::from_millis(250);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -65,9 +62,16 @@ pub fn run(args: Args) -> Result<()> {
     let mut cluster = Cluster::open(args.options.endpoint()?)?;
     let (source, start) = (cluster.source()?, Start::at(began, &mut cluster)?);
     let marks = start.mark_logs(&cluster, source.partitions)?;
+    let is_late = marks.iter().any(|mark| mark.is_late);
     let watch = Watch::begin(&cluster, start.second, marks, &selection, args.options.jobs);
     let target = Target::fix(&args, &mut cluster, start.second)?;
     eprintln!("Going back to {}", target.second);
+    if is_late {
+        eprintln!(
+            "A node was slow to answer, so keys that may have been written meanwhile are left. If that recurs, take it out \
+             of --cluster"
+        );
+    }
     // Before the archive is opened, since a try that fails there has used up the time too.
     let is_remembered = args.dry_run || target.remember(&mut cluster)?;
     let archive = Archive::open(&args.from)?;
@@ -82,7 +86,7 @@ pub fn run(args: Args) -> Result<()> {
             *said_at = Instant::now();
         }
     };
-    let (second, jobs) = (target.second, args.options.jobs);
+    let second = target.second;
     let newest = newest_for(&archive, second)?;
     if let Err(uncovered) = check_covered(&newest, second, now(&mut cluster)?) {
         if target.is_relative && !args.dry_run {
@@ -90,40 +94,13 @@ pub fn run(args: Args) -> Result<()> {
         }
         return Err(uncovered);
     }
-    let plan_at = |end: &Commit, cluster: &mut Cluster| {
-        let matches = |key: &[u8]| selection.has(key);
-        let mut search = Search::new(&archive, end, second, &matches, jobs, &progress)?;
-        let places = archive.places(Some(end))?;
-        if is_after_loss {
-            eprintln!(
-                "The cluster has accepted a loss, or its pool was renamed. Keys that are missing come back, and what was \
-                 written from {} on is kept",
-                end.coverage.until
-            );
-            search.choose_bases(end, &places)?;
-            search.follow_loss();
-            show_present_keys(cluster, &search, archive.partitions(), &args.options)?;
-        } else {
-            watch.complete(cluster, &places, second, &mut search, jobs)?;
-            search.choose_bases(end, &places)?;
-            name_keys_after_gaps(cluster, &search, archive.partitions(), jobs)?;
-        }
-        Plan::make(search, &watch, time_of(cluster)? as u64, args.dry_run)
-    };
-    let plan = match plan_at(&newest, &mut cluster) {
-        // H37: the logs, or else H10, stand in for the commits from that object on.
-        Err(error) if error.is::<Missing>() => {
-            let first = archive.start_for(&newest, second)?;
-            let whole = archive.last_whole(newest.clone(), |end| first.min(end.first_with_places()));
-            let Some(end) = whole.ok().filter(|end| end.coverage.check(second).is_ok()) else {
-                return Err(error);
-            };
-            eprintln!("Going by the archive as it was at {}: {error:#}", end.coverage.until);
-            plan_at(&end, &mut cluster)?
-        }
-        plan => plan?,
-    };
+    let (options, lists_keys) = (&args.options, args.dry_run);
+    let (archive, selection, progress) = (&archive, &*selection, &progress);
+    let finder =
+        Finder { archive, watch: &watch, selection, second, is_after_loss, lists_keys, options, progress };
+    let plan = finder.plan(&mut cluster, &newest)?;
     describe(&plan, second);
+    rights::check(&cluster, &plan, args.db)?;
     if args.dry_run {
         eprintln!("Nothing was written. To do it, give --to {second}");
         return Ok(());
@@ -142,7 +119,7 @@ pub fn run(args: Args) -> Result<()> {
                 );
             }
         }
-        apply(cluster.clone(), &plan, second, &watch, &args.options, &progress).inspect_err(|_| {
+        apply(cluster.clone(), &plan, second, &watch, options, progress).inspect_err(|_| {
             // Its deletes may have made room.
             _ = is_remembered || target.remember(&mut cluster).is_ok();
         })?;
@@ -195,48 +172,6 @@ pub(crate) fn newest_for(archive: &Archive, second: Second) -> Result<Commit> {
         }
         sleep(USUAL_LAG / 25);
     }
-}
-
-/// H10: where changes may be missing, any key that is there now may be new.
-fn name_keys_after_gaps(cluster: &Cluster, search: &Search<'_>, partitions: u16, jobs: u16) -> Result<()> {
-    let gaps = Vec::from_iter((0..partitions).filter(|&partition| search.has_gap(partition)));
-    if !gaps.is_empty() {
-        eprintln!(
-            "The history of {} partitions has a later gap, so all their matching keys are rewritten",
-            gaps.len()
-        );
-    }
-    run_jobs(jobs, cluster, gaps.into_iter().map(Ok), |cluster, partition| {
-        cluster.list(first_slot(partition, partitions), |key| search.note_change(partition, key, false, None))
-    })
-}
-
-/// H36
-fn show_present_keys(
-    cluster: &Cluster,
-    search: &Search<'_>,
-    partitions: u16,
-    options: &Options,
-) -> Result<()> {
-    let pace = Pace::unseen(options.rate);
-    run_jobs(options.jobs, cluster, (0..partitions).map(Ok), |cluster, partition| {
-        let show = |Record { key, kind, deadline_ms, value }: &Record| {
-            search.note_present(
-                partition,
-                key,
-                Value { kind: *kind, deadline_ms: *deadline_ms, bytes: value },
-            )
-        };
-        for _ in 0..SNAPSHOT_TRIES {
-            let take =
-                |portion: snapshot::Portion, _| portion.records.iter().try_for_each(show).map(|()| true);
-            if snapshot::read(cluster, first_slot(partition, partitions), &pace, take)? {
-                return Ok(());
-            }
-            sleep(SNAPSHOT_PAUSE);
-        }
-        bail!("the owner of partition {partition} keeps losing its snapshot")
-    })
 }
 
 fn apply(

@@ -17,7 +17,7 @@ use super::watch::Watch;
 use crate::assembly::Assembly;
 use crate::backup_file::{Reader, Writer};
 use crate::record::{Record, quoted};
-use crate::spill;
+use crate::{parts, spill};
 
 /// The kind of a record whose key is to be deleted.
 pub(super) const ABSENT: u8 = 0x7f;
@@ -30,6 +30,8 @@ pub(super) struct Plan {
     pub with_deletes: BTreeSet<u16>,
     pub restored: u64,
     pub deleted: u64,
+    /// Some key must be loaded in parts.
+    pub has_large: bool,
     /// They were there then, and their deadlines have passed since.
     pub expired: u64,
     /// H36: those that are left with a later value, and those that are left and named.
@@ -48,6 +50,7 @@ impl Plan {
             with_deletes: BTreeSet::new(),
             restored: 0,
             deleted: 0,
+            has_large: false,
             expired: 0,
             later: 0,
             named: 0,
@@ -161,6 +164,7 @@ impl Maker<'_> {
     }
 
     fn add(&mut self, record: Record) -> Result<()> {
+        self.plan.has_large |= record.kind != ABSENT && parts::is_large(&record);
         self.batch.push(record);
         let is_full = self.batch.len() == BATCH_KEYS
             || self.batch.iter().map(Record::size).sum::<usize>() >= BATCH_BYTES;
