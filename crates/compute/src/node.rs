@@ -1,6 +1,7 @@
 //! Putting a node together, and what its front and its owner see of it.
 
 use std::cell::{Cell, OnceCell};
+use std::future::pending;
 use std::net::Ipv4Addr;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
@@ -10,7 +11,7 @@ use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, join_all, select};
 use tenure_control::{AddressTooLong, Control, Identity, ProcessId};
 use tenure_front::metrics::Reading;
-use tenure_front::{Backend, Batch, BriefRead, Credentials, Front, Heat, Operation};
+use tenure_front::{Backend, Batch, BriefRead, Credentials, Front, GatewayLogin, Heat, Operation};
 use tenure_host::{Instant, Stream, sleep, spawn, timeout};
 use tenure_orders::news::{Listening, News, WantedEvents};
 use tenure_orders::{
@@ -203,15 +204,11 @@ impl Backend for Node {
         &self,
         stream: Rc<Stream>,
         hello: Request,
-        is_logged_in: bool,
+        login: Option<GatewayLogin>,
     ) -> LocalBoxFuture<'static, bool> {
         if let Some(hello) = login::Hello::parse(&hello) {
-            spawn(self.gateways.clone().serve(
-                stream,
-                hello,
-                callee(&self.pool, self.setup.id),
-                is_logged_in,
-            ));
+            let is_logged_in = login.is_some();
+            spawn(self.gateways.clone().serve(stream, hello, callee(&self.pool, self.setup.id), login));
             return Box::pin(async move { is_logged_in });
         }
         let (setup, owner, me) = (self.setup.clone(), self.owner.clone(), callee(&self.pool, self.setup.id));
@@ -225,7 +222,9 @@ impl Backend for Node {
                 Some(_) if handshake::is_for_line(&hello) => {
                     spawn(async move { lines::serve(owner.store.clone(), &stream).await })
                 }
-                Some(version) => spawn(async move { owner.serve(&stream, Trust::Node, version).await }),
+                Some(version) => {
+                    spawn(async move { owner.serve(&stream, Trust::Node, version, pending()).await })
+                }
                 None => {}
             }
             version.is_some()

@@ -9,6 +9,7 @@ use tenure_orders::news::WantedEvents;
 use tenure_orders::{NodeId, Order, PartitionId};
 use tenure_resp::Request;
 
+use crate::commands::GatewayLogin;
 use crate::metrics::Reading;
 use crate::operation::Batch;
 
@@ -32,7 +33,7 @@ pub trait Backend {
         &self,
         stream: Rc<Stream>,
         hello: Request,
-        is_logged_in: bool,
+        login: Option<GatewayLogin>,
     ) -> LocalBoxFuture<'static, bool>;
 
     /// How many partitions have been taken from it without a handover.

@@ -43,6 +43,7 @@ use tenure_orders::Routes;
 
 pub use backend::Backend;
 pub use client::Port;
+pub use commands::GatewayLogin;
 pub use config::{Config, Credentials};
 pub use forward::note_replaced;
 pub use heat::Heat;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::LocalBoxFuture;
 use tenure_front::metrics::{Kind, Reading};
-use tenure_front::{Backend, Batch};
+use tenure_front::{Backend, Batch, GatewayLogin};
 use tenure_host::{Instant, Stream, timeout};
 use tenure_orders::{NodeId, PartitionId};
 use tenure_resp::Request;
@@ -65,7 +65,12 @@ impl Backend for News {
         0
     }
     fn note_draining(&self, _: usize) {}
-    fn admit_peer(&self, stream: Rc<Stream>, _: Request, _: bool) -> LocalBoxFuture<'static, bool> {
+    fn admit_peer(
+        &self,
+        stream: Rc<Stream>,
+        _: Request,
+        _: Option<GatewayLogin>,
+    ) -> LocalBoxFuture<'static, bool> {
         drop(stream.try_write(&[IoSlice::new(b"-ERR this is a gateway, not a Tenure compute node\r\n")]));
         Box::pin(async { false })
     }

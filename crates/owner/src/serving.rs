@@ -28,13 +28,23 @@ pub(crate) const CROWDED_PATIENCE: Duration = Duration::from_millis(500);
 const LONGEST_RUN: usize = 32;
 
 impl<N: Neighbour> Owner<N> {
-    /// For a caller that has passed the handshake. Returns when it is gone.
-    pub async fn serve(self: &Rc<Self>, stream: &Stream, trust: Trust, version: u16) {
+    /// For a caller that has passed the handshake. Returns when it is gone, or has been `turned_out`.
+    pub async fn serve(
+        self: &Rc<Self>,
+        stream: &Stream,
+        trust: Trust,
+        version: u16,
+        turned_out: impl Future<Output = Failure>,
+    ) {
         let origins = Origins::new(stream, trust, version);
         let caller = Rc::new(Caller::new(origins, self.replies.add_caller(), self.outgoing_bytes.clone()));
         let (read, write) = (pin!(self.read(&caller, stream, trust)), pin!(self.write(&caller, stream)));
         let carry = async { select(write, read).await.factor_first().0 };
-        let Err(failure) = select(pin!(carry), pin!(self.notice_stop(&caller))).await.factor_first().0;
+        let ended = async {
+            let Err(failure) = select(pin!(carry), pin!(self.notice_stop(&caller))).await.factor_first().0;
+            failure
+        };
+        let failure = select(pin!(turned_out), pin!(ended)).await.factor_first().0;
         tracing::debug!("a node that forwarded to this one is gone: {failure}");
         self.boards.forget(&caller);
         caller.close();

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tenure_host::{next_turn, now, sleep, spawn};
 use tenure_orders::news::Kind;
 use tenure_resp::Request;
-use tenure_users::{Denial, Reason, User};
+use tenure_users::{Denial, Reason, User, Users};
 use tenure_verbs::{LoginDelay, Secrets};
 
 use super::common::is;
@@ -143,13 +143,26 @@ pub(super) fn deny(front: &Front, connection: &Rc<Connection>, refusal: Bytes) {
 }
 
 /// A node does not check a gateway's orders against any rules, so its user must have none to break.
-pub(super) fn may_be_gateway(connection: &Connection) -> bool {
-    let session = connection.session.borrow();
-    session.user.as_ref().is_some_and(|user| user.rights.suffice_for_gateway())
+pub struct GatewayLogin(Arc<User>);
+
+impl GatewayLogin {
+    pub(super) fn of(user: Option<Arc<User>>) -> Option<GatewayLogin> {
+        user.filter(|user| user.rights.suffice_for_gateway()).map(GatewayLogin)
+    }
+
+    /// S24: until its user has gone, is off, or has lost a right that a gateway needs.
+    pub async fn revoked(&self, front: &Front) {
+        let is_revoked = || GatewayLogin::of(renewed(&front.config.acl.users(), &self.0)).is_none();
+        front.gateways.users_changed.until(is_revoked).await;
+    }
 }
 
-/// The same for a caller that has no connection. It has given a name and a password, or no `login`.
-pub async fn admits_gateway(front: &Front, address: IpAddr, login: Option<[&[u8]; 2]>) -> bool {
+/// For a caller that has no connection. It has given a name and a password, or no `login`.
+pub async fn log_in_gateway(
+    front: &Front,
+    address: IpAddr,
+    login: Option<[&[u8]; 2]>,
+) -> Option<GatewayLogin> {
     let mut user = open_user(front);
     if let Some([name, password]) = login {
         user = user_with(front, name, password);
@@ -157,7 +170,16 @@ pub async fn admits_gateway(front: &Front, address: IpAddr, login: Option<[&[u8]
             front.counters.failed_logins.add();
         }
     }
-    user.is_some_and(|user| user.rights.suffice_for_gateway())
+    GatewayLogin::of(user)
+}
+
+/// What the file now makes of a user that is logged in. `None` if it has gone or is off.
+fn renewed(users: &Users, before: &Arc<User>) -> Option<Arc<User>> {
+    match users.0.get(before.name()) {
+        _ if Arc::ptr_eq(before, &ADMIN) => Some(before.clone()),
+        None if Arc::ptr_eq(before, &CLIENT) || Arc::ptr_eq(before, &ANYONE) => Some(before.clone()),
+        user => user.filter(|user| user.is_on).cloned(),
+    }
 }
 
 /// Gives connections their users' new rights. One ends if its user has gone or is off, or has lost one of its channels.
@@ -169,13 +191,13 @@ pub async fn follow_users(front: Rc<Front>) {
         if Arc::ptr_eq(&std::mem::replace(&mut known, users.clone()), &users) {
             continue;
         }
+        front.gateways.users_changed.notify();
         for connections in front.clients.all().chunks(CONNECTIONS_PER_TURN) {
             for connection in connections {
                 let Some(before) = connection.session.borrow().user.clone() else { continue };
-                match users.0.get(before.name()) {
-                    _ if Arc::ptr_eq(&before, &ADMIN) => {}
-                    None if Arc::ptr_eq(&before, &CLIENT) || Arc::ptr_eq(&before, &ANYONE) => {}
-                    Some(user) if user.is_on => {
+                match renewed(&users, &before) {
+                    Some(user) if Arc::ptr_eq(&user, &before) => {}
+                    Some(user) => {
                         set_user(&front, connection, Some(user.clone()));
                         if connection.session.borrow().subscribed_bytes > 0
                             && user.rights.text != before.rights.text
@@ -183,7 +205,7 @@ pub async fn follow_users(front: Rc<Front>) {
                             spawn(end_if_channel_is_lost(front.clone(), connection.clone()));
                         }
                     }
-                    _ => front.clients.end(connection),
+                    None => front.clients.end(connection),
                 }
             }
             next_turn().await;

@@ -207,9 +207,9 @@ fn run_server_command(front: &Rc<Front>, connection: &Rc<Connection>, command: S
         Eval => return scripts::eval(front, connection, call),
         Exec => return transaction::exec(front, connection, &call),
         Peer => {
-            let is_logged_in = access::may_be_gateway(connection);
+            let login = access::GatewayLogin::of(connection.session.borrow().user.clone());
             if let Some(stream) = front.clients.close(connection) {
-                let admission = front.backend.admit_peer(stream.into(), request.clone(), is_logged_in);
+                let admission = front.backend.admit_peer(stream.into(), request.clone(), login);
                 spawn(async { _ = admission.await });
             }
             return;

@@ -170,6 +170,29 @@ pub async fn in_order(
     covers: impl Fn(u16) -> bool,
     command: impl Future<Output = Replied>,
 ) -> Replied {
+    let has_open_write = connection.refusals.borrow().open_writes > 0;
+    in_order_unless(has_open_write, front, connection, is_write, covers, command).await
+}
+
+/// The same for a command that names its keys. Their owners order it behind an open write, as they do no listing.
+pub async fn in_order_of_keys(
+    front: &Front,
+    connection: &Connection,
+    is_write: bool,
+    covers: impl Fn(u16) -> bool,
+    command: impl Future<Output = Replied>,
+) -> Replied {
+    in_order_unless(false, front, connection, is_write, covers, command).await
+}
+
+async fn in_order_unless(
+    is_barred: bool,
+    front: &Front,
+    connection: &Connection,
+    is_write: bool,
+    covers: impl Fn(u16) -> bool,
+    command: impl Future<Output = Replied>,
+) -> Replied {
     let ticket = connection.last_ticket();
     if is_write {
         connection.burst.note_write(ticket);
@@ -179,7 +202,7 @@ pub async fn in_order(
     let is_barred = {
         let refusals = connection.refusals.borrow();
         let is_exempt = refusals.are_all_redirects() || forgets_node;
-        refusals.open_writes > 0 || !is_exempt && refusals.bars_sweep(is_write, covers)
+        is_barred || !is_exempt && refusals.bars_sweep(is_write, covers)
     };
     let outcome = if is_write && connection.has_given_up() {
         Err(routing::STALE)

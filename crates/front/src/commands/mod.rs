@@ -29,7 +29,7 @@ mod totals;
 mod transaction;
 mod watch;
 
-pub use access::{admits_gateway, follow_users, log_out};
+pub use access::{GatewayLogin, follow_users, log_in_gateway, log_out};
 pub use cluster::{announcement, is_in_map};
 pub use dispatch::{dispatch, reject_malformed, run_parked};
 pub use pipelines::redirect_of_message;

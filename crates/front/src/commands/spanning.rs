@@ -5,12 +5,12 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use tenure_commands::{Access, Call};
+use tenure_commands::{Access, Call, Message};
 use tenure_resp::{Request, Value, key_slot};
 
 use super::common::{Replied, encode};
 use super::gathering::{ITEM_BYTES, Room, gather};
-use super::keyed::in_order;
+use super::keyed::in_order_of_keys;
 use super::keyspace::stopped_part_way;
 use crate::client::{Connection, Port};
 use crate::fate::gravest;
@@ -33,6 +33,11 @@ pub async fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) ->
     if call.key_count() > Transaction::MOST_KEYS {
         return Err(TOO_MANY);
     }
+    // Its owner would refuse it only once the other slots' keys had been deleted.
+    let limit = Message::max_channel_bytes(front.config.max_value_bytes);
+    if (0..call.key_count()).any(|key| call.key(key).len() > limit) {
+        return Err(front.encode_error(format_args!("ERR the key is larger than the limit of {limit} bytes")));
+    }
     let mut keys = Vec::from_iter((0..call.key_count()).map(|key| (key_slot(call.key(key)), key)));
     keys.sort_unstable();
     let covers = |slot| keys.binary_search_by_key(&slot, |&(slot, _)| slot).is_ok();
@@ -42,7 +47,7 @@ pub async fn run(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) ->
             _ => count(front, connection, call, &keys).await,
         }
     };
-    in_order(front, connection, call.access() != Access::Read, covers, reply).await
+    in_order_of_keys(front, connection, call.access() != Access::Read, covers, reply).await
 }
 
 /// Each key's slot and number, sorted.

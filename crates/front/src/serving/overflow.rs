@@ -14,7 +14,7 @@ use tenure_resp::{Parser, Request};
 
 use super::accepting::next_connection;
 
-use crate::commands::admits_gateway;
+use crate::commands::log_in_gateway;
 use crate::state::Front;
 
 const MOST_WAITING: usize = 1024;
@@ -52,7 +52,8 @@ async fn identify_peer(front: Rc<Front>, stream: Rc<Stream>, address: IpAddr) ->
     let mut request = timeout(PATIENCE, next_request(&stream)).await??;
     let is_login = request.argument_count() == 3 && request.argument(0).eq_ignore_ascii_case(b"auth");
     let login = is_login.then(|| [1, 2].map(|index| request.argument(index)));
-    let may_be_gateway = !front.config.is_gateway() && admits_gateway(&front, address, login).await;
+    let login = if front.config.is_gateway() { None } else { log_in_gateway(&front, address, login).await };
+    let may_be_gateway = login.is_some();
     if is_login && may_be_gateway {
         stream.write_all(b"+OK\r\n").await.ok()?;
         request = next_request(&stream).await?;
@@ -61,7 +62,7 @@ async fn identify_peer(front: Rc<Front>, stream: Rc<Stream>, address: IpAddr) ->
     {
         return None;
     }
-    front.backend.admit_peer(stream, request, may_be_gateway).await.then_some(())
+    front.backend.admit_peer(stream, request, login).await.then_some(())
 }
 
 async fn next_request(stream: &Stream) -> Option<Request> {

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
-use tenure_host::{Ends, Instant, now};
+use tenure_host::{Ends, Instant, Signal, now};
 
 /// Above the id of any client.
 const FIRST_ID: u64 = 1 << 48;
@@ -12,6 +12,7 @@ const FIRST_ID: u64 = 1 << 48;
 pub struct Gateways {
     open: RefCell<BTreeMap<u64, (Option<Ends>, Instant)>>,
     opened: Cell<u64>,
+    pub(crate) users_changed: Signal,
 }
 
 impl Gateways {

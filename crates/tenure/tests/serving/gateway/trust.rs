@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tenure_fleet::{ClientOptions, Gateway, Port};
 use tenure_resp::{Value, key_slot, write_request};
 
-use crate::support::{Cluster, Wire, encode, error_code, is_end, ok};
+use crate::support::{Cluster, Wire, bulk, encode, error_code, eventually, is_end, ok};
 
 pub const OPENING: u8 = 65;
 
@@ -108,4 +108,46 @@ fn a_message_that_no_client_could_cause_gets_an_error_or_ends_the_channel() {
     let mut older = cluster.connect(0);
     older.stream.write_all(&hello(identity, "3")).unwrap();
     assert!(format!("{:?}", older.receive().unwrap()).contains("another version"));
+}
+
+#[test]
+fn its_channels_end_when_its_user_is_off_or_gone_or_restricted() {
+    let directory = TempDir::new().unwrap();
+    let [users, next, password] = ["users", "next", "password"].map(|name| directory.path().join(name));
+    let set_partner = |line: &str| {
+        fs::write(&next, format!("user default on nopass ~* &* +@all\n{line}\n")).unwrap();
+        fs::rename(&next, &users).unwrap();
+    };
+    let allowed = "user partner on >secret ~* &* +@all";
+    set_partner(allowed);
+    fs::write(&password, "secret").unwrap();
+    let flags = vec!["--acl-file".into(), users.display().to_string()];
+    let mut cluster = Cluster::start_with(|config| (config.compute_nodes, config.compute_flags) = (1, flags));
+    let login = ["--cluster-user", "partner", "--cluster-password-file", password.to_str().unwrap()];
+    let gateway =
+        Gateway::start(&mut cluster.fleet, Port::reserve(0).unwrap(), &login, &ClientOptions::default())
+            .unwrap();
+    let mut node = cluster.connect(0);
+    for revoked in [&allowed.replace(" on ", " off "), "", &allowed.replace("~*", "~own")] {
+        eventually("it writes", || Wire::connect(gateway.address()).call("SET fare before") == ok());
+        set_partner(revoked);
+        eventually("its connections have ended", || {
+            Wire::connect(gateway.address()).call("GET fare") != bulk("before")
+        });
+        assert_ne!(Wire::connect(gateway.address()).call("SET fare after"), ok(), "{revoked}");
+        assert_eq!(node.call("GET fare"), bulk("before"));
+        set_partner(allowed);
+    }
+}
+
+#[test]
+fn a_deletion_over_several_slots_changes_nothing_if_a_name_is_too_long() {
+    let mut cluster = Cluster::start(1, 1);
+    let gateway =
+        Gateway::start(&mut cluster.fleet, Port::reserve(0).unwrap(), &[], &ClientOptions::default())
+            .unwrap();
+    let mut wire = Wire::connect(gateway.address());
+    assert_eq!(wire.pipeline(&["SET a 1", "SET b 1"]).unwrap(), [ok(), ok()]);
+    assert_eq!(error_code(&wire.call(&format!("DEL a b {}", "k".repeat(4097)))), Some("ERR"));
+    assert_eq!(wire.call(&format!("EXISTS a b {}", "k".repeat(4096))), Value::Integer(2));
 }
