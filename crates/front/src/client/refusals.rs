@@ -44,6 +44,8 @@ pub struct Refusals {
     behind_former_writes: Range<Ticket>,
     /// Covers the tickets that had been taken behind a write when it got `UNKNOWN`.
     behind_doubts: Range<Ticket>,
+    /// How many bytes the client had sent by then, taken or not.
+    pub doubted_input: u64,
     /// The latest `TRYAGAIN`, which may name a cause.
     hint: Option<Bytes>,
     /// Writes of unknown outcome that may yet land. Their owners order later commands on their keys behind them, but no listing

@@ -14,8 +14,8 @@ use tenure_scripts::{Library, Name};
 use super::common::{OK, cross_slot, encode, reject};
 use super::{checking, functions, keyed, scripts, server, watch};
 use crate::client::{Connection, Pending, Quirk};
-use crate::replies;
 use crate::state::Front;
+use crate::{news, replies};
 use tenure_host::hooks;
 use tenure_orders::{ScriptChanges, keep_script};
 use tenure_orders::{Step, Transaction, Work};
@@ -159,6 +159,9 @@ pub fn exec(front: &Rc<Front>, connection: &Rc<Connection>, call: &Call) {
         if script_changes.is_some() {
             // A later request may name a script that this loads.
             connection.raise_barrier();
+        }
+        if !messages.is_empty() {
+            news::inherit_doubt(connection);
         }
         let mut transaction = Transaction::new(pending.watched, steps);
         (transaction.script_changes, transaction.messages) = (script_changes, messages);

@@ -84,10 +84,9 @@ pub async fn watch(front: &Rc<Front>, connection: &Connection, call: &Call) -> R
     Err(if keyed::is_refusal(&error) { refuse(front, connection, slot, ticket, &work, error) } else { error })
 }
 
-/// S320. Only a cluster client has several connections for one slot, and a numbered database is the same on all of them.
+/// S320. Only a cluster client has several connections for one slot.
 fn with_way(front: &Front, connection: &Connection, slot: u16, call: &Call) -> Call {
-    let session = connection.session.borrow();
-    if connection.port != Port::Cluster || !session.always_watches() || session.has_selected() {
+    if connection.port != Port::Cluster || !connection.session.borrow().always_watches() {
         return call.clone();
     }
     let way = Database::way_key(slot, front.config.id.0);

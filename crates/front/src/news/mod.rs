@@ -14,7 +14,7 @@ use tenure_host::spawn;
 pub use self::events::{await_setting, set_events};
 pub use self::following::{end_when_left_behind, redirect_for, unsettled_until};
 pub use self::hearing::{hear, note_break, room_for_news};
-pub use self::publishing::publish;
+pub use self::publishing::{inherit_doubt, publish};
 pub use self::tuning::{Confirmations, is_everywhere, partitions_of, set_topic, tell_owner};
 use crate::state::Front;
 

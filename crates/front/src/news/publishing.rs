@@ -30,8 +30,19 @@ const UNPUBLISHED: Bytes = Bytes::from_static(
     b"-ERR the transaction ran and was saved, but this message may not have been published\r\n",
 );
 
+/// For a request with messages that has just been read. It may have been sent behind a write that has since got `UNKNOWN`.
+pub fn inherit_doubt(connection: &Connection) {
+    let (input, output, refusals) =
+        (connection.input.borrow(), connection.output.borrow(), &mut *connection.refusals.borrow_mut());
+    let taken_bytes = input.received_bytes().saturating_sub(input.bytes() as u64);
+    if (1..=refusals.doubted_input).contains(&taken_bytes) {
+        refusals.note_doubt(output.next_ticket()..output.next_ticket() + 1, output.first_awaited());
+    }
+}
+
 /// For the request that has just been read.
 pub fn publish(front: &Rc<Front>, connection: &Rc<Connection>, message: Message) {
+    inherit_doubt(connection);
     let (ticket, timing) = (connection.reserve(message.bytes(), false), connection.latest.get());
     connection.burst.note_write(ticket);
     if let Some(redirect) = redirect_of_message(front, connection, &message) {

@@ -64,6 +64,10 @@ async fn answer(front: Rc<Front>, doubts: Operations) {
                 .borrow_mut()
                 .note_doubt(*ticket..output.next_ticket(), output.first_awaited());
         }
+        if let Some(connection) = operation.client().filter(|_| operation.order.writes()) {
+            let sent = connection.input.borrow().received_bytes() + connection.unread_bytes();
+            connection.refusals.borrow_mut().doubted_input = sent;
+        }
         if let Some(connection) = operation.client()
             && !has_ended
         {

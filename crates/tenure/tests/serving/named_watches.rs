@@ -66,6 +66,25 @@ fn a_watch_that_was_abandoned_at_one_node_does_not_stand_in_for_one_at_another()
     }
 }
 
+/// S320. A cluster library reaches a numbered database through every node.
+#[test]
+fn nor_does_one_in_a_numbered_database() {
+    let mut cluster = Cluster::start(2, 1);
+    cluster.wait_until_all_have_slots();
+    let has_committed = |has_rival: bool| {
+        let [mut first, mut second, mut rival] = [0, 1, 0].map(|node| cluster.connect(node));
+        for (wire, watch) in [(&mut first, "WATCH first"), (&mut second, "WATCH second")] {
+            assert_eq!(wire.pipeline(&[NAME, "SELECT 1", watch]).unwrap()[2], ok());
+        }
+        if has_rival {
+            assert_eq!(rival.pipeline(&["SELECT 1", "SET second rival"]).unwrap()[1], ok());
+        }
+        first.pipeline(&["MULTI", "SET second mine", "EXEC"]).unwrap()[2].as_array().is_some()
+    };
+    eventually("a transaction with no rival commits", || has_committed(false));
+    assert!(!has_committed(true));
+}
+
 #[test]
 fn node_redis_needs_the_name_on_every_port() {
     let mut cluster = Cluster::start(1, 1);
