@@ -30,7 +30,6 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B793](B793-handover-reports-damage.md) | A handover that meets a takeover logs damage | Not traced |
 | [B794](B794-probes-count-as-misses.md) | `keyspace_misses` counts reads that no client sent | Known from the code |
 | [B1000](B1000-busy-connection-stays-refused.md) | After an outage, a gateway refuses the writes of a shared connection for as long as it stays busy | Traced by the code |
-| [B1001](B1001-open-write-bars-healthy-keys.md) | After one `UNKNOWN`, a connection's commands over several slots are refused until that outage ends | Traced by the code |
 | [B1002](B1002-word-waits-behind-long-order.md) | On a narrow link that carries values of megabytes, a gateway's contended write is never answered | Traced by the code |
 | [B1004](B1004-slow-write-stops-other-partitions.md) | A write that takes seconds makes its gateway's writes to other partitions of that node wait, and fail | Traced by the code |
 | [B1005](B1005-waiting-writes-stop-a-channel.md) | Megabytes of writes that wait for a slow script stop all of a gateway's requests to that node | Traced by the code |
@@ -39,9 +38,7 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B1020](B1020-counted-message-is-dropped.md) | `PUBLISH` can count a subscriber that is unsubscribing, and never gets the message | Traced by the code |
 | [B1021](B1021-transaction-of-calls-deposes-node.md) | A transaction of 40,000 `FCALL`s among 128 libraries gets its node taken over | Traced by the code |
 | [B1022](B1022-loaded-database-refuses-writes.md) | Loading a numbered database over a distant pool can get `TRYAGAIN` | Traced by the code |
-| [B1023](B1023-oversized-deletion-deletes.md) | A `DEL` over several slots deletes the others, though one name is over the limit | Traced by the code |
 | [B1024](B1024-largest-field-is-refused.md) | A hash's field holds up to 12 bytes less than 4 MiB | Traced by the code |
-| [B1025](B1025-revoked-gateway-keeps-its-access.md) | A gateway keeps its access after its user is switched off | Traced by the code |
 | [B1027](B1027-blocked-group-name-stops-front.md) | A blocking `XREADGROUP` of thousands of streams, with a group's name of megabytes, stops its node for seconds | Traced by the code |
 
 ## Partly fixed
@@ -343,6 +340,11 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B1003](B1003-pauses-stop-a-gateway.md) | Short pauses stopped a gateway altogether |
 | [B1060](B1060-hang-up-behind-a-waiting-write.md) | A hang-up was not looked for behind a write that had been taken |
 | [B1061](B1061-waiting-write-outlasts-a-move.md) | A node's own write could wait while its partition left and came back |
+| [B1025](B1025-revoked-gateway-keeps-its-access.md) | A gateway kept its access after its user was switched off |
+| [B1023](B1023-oversized-deletion-deletes.md) | A `DEL` over several slots deleted the others, though one name was over the limit |
+| [B1001](B1001-open-write-bars-healthy-keys.md) | After one `UNKNOWN`, commands over several healthy slots were refused |
+| [B1122](B1122-abandoned-watch-stands-in-a-database.md) | In a numbered database, an abandoned watch still stood in for another |
+| [B1123](B1123-message-passes-unknown-deletion.md) | A message passed a `DEL` of several slots that got `UNKNOWN` |
 
 ## What the fixes still lack
 
