@@ -34,7 +34,7 @@ It does not have hang-ups that are held back, nor more than one key.
 | Tell a close from a half-close, by sending a byte | [A proxy does not pass the reset on](assumptions.md), and a reply's first byte already says whether it succeeded. |
 | Let the owner push readings to idle fronts | A link that works only one way would then look healthy. So the front asks. |
 
-Keys that lose their bucket go to a ring of 131,072, linked by bucket. So the answer is exact for that many keys, and "yes" beyond them.
+Keys that lose their bucket go to a ring of 131,072, linked by bucket. So the answer is exact for at least that many writes. Beyond them it is "yes", unless all were the asker's own.
 
 ## What it costs
 
@@ -59,7 +59,7 @@ A time-out may be of any length (B560), and the whole cluster may be on one paus
   In the last case replies are flowing, and the first after a close draws a reset. So at most one window of writes is exposed.
   Searching whenever a connection with a backlog meets another's write would need no clock. But each search takes 3 ms or more, so deep pipelines on shared keys would crawl. It was not built.
 - **A connection that arrives late,** with its write and its close, as from a proxy that was slow to dial. It is the same bytes at the same times as `nc -N`. The excuse by age let it through too.
-- **A half-closed write is refused where the order is unknown.** That is after its partition has moved, on a channel that is newer than the connection, and when 131,072 other keys have been written since the front's reading. A second try passes.
+- **A half-closed write is refused where the order is unknown.** That is after its partition has moved, on a channel that is newer than the connection, and when 131,072 writes have come since the front's reading. A second try passes.
   It is also refused if it has been held for 100 ms while its owner changes, within a second of a pause of its front, and at a narrow door. Those refusals only save work.
 - **An abandoned write now runs if nobody has written its key,** where it used to be dropped after 100 ms. Its outcome was always unknown. But a client that resends it elsewhere has it applied twice somewhat more often.
 - **A front of an earlier release** keeps its own holes until it is upgraded. Owners give its readings the old margin.

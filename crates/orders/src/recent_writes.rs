@@ -4,6 +4,7 @@
 
 use std::cell::RefCell;
 
+use smallvec::SmallVec;
 use tenure_host::{Instant, latest_reading, prefetch, prefetch_beyond};
 use tenure_resp::SLOT_COUNT;
 
@@ -11,10 +12,12 @@ use crate::marks::{Mark, for_each_mark, meets};
 use crate::{Order, PartitionId};
 
 const KEY_BUCKETS: usize = 1 << 15;
-const PARTITIONS_AT: usize = KEY_BUCKETS + 2 * SLOT_COUNT as usize;
+const KEYS_AT: usize = DISPLACED_KEYS as usize;
+const SLOTS_AT: usize = KEYS_AT + KEY_BUCKETS;
+const PARTITIONS_AT: usize = SLOTS_AT + 2 * SLOT_COUNT as usize;
 /// Keys that have lost their bucket to another. Of earlier ones it is known only when the last was written.
 const DISPLACED_KEYS: u64 = 1 << 17;
-/// Two busy keys of one bucket displace each other all the time.
+/// Different keys in one bucket. Only those that were made to collide are so many.
 const LONGEST_WALK: usize = 64;
 /// Few enough to stay in the processor's cache, and many more than a turn has writes.
 const GLANCES: usize = 1 << 12;
@@ -30,9 +33,8 @@ type Entry = (u32, u32, u64, u64, u64);
 pub struct RecentWrites(RefCell<Table>);
 
 struct Table {
-    buckets: Vec<Entry>,
-    /// A ring, by their numbers. The first is 1.
-    displaced: Vec<Entry>,
+    /// A ring of those that were displaced, by their numbers from 1, and then the buckets.
+    entries: Vec<Entry>,
     displaced_count: u64,
     /// All that the ring has lost, as one.
     forgotten: Entry,
@@ -46,8 +48,7 @@ struct Table {
 impl RecentWrites {
     pub fn new(partitions: u16) -> RecentWrites {
         RecentWrites(RefCell::new(Table {
-            buckets: vec![(0, 0, 0, 0, 0); PARTITIONS_AT + usize::from(partitions)],
-            displaced: vec![(0, 0, 0, 0, 0); DISPLACED_KEYS as usize],
+            entries: vec![(0, 0, 0, 0, 0); PARTITIONS_AT + usize::from(partitions)],
             displaced_count: 0,
             forgotten: Entry::default(),
             unfiled: Vec::with_capacity(FILED_AT_ONCE),
@@ -112,14 +113,14 @@ impl Table {
     fn file(&mut self) {
         let mut marks = self.unfiled.drain(..);
         while let Some((mark, writer, now)) = marks.next() {
-            marks.as_slice().get(LOOKAHEAD).inspect(|&&(later, ..)| prefetch(&self.buckets[place(later).0]));
+            marks.as_slice().get(LOOKAHEAD).inspect(|&&(later, ..)| prefetch(&self.entries[place(later).0]));
             let (bucket, print) = place(mark);
-            let last @ (last_print, _, last_at, _, earlier) = self.buckets[bucket];
-            self.buckets[bucket] = if last_print == print || last_at == 0 {
+            let last @ (last_print, _, last_at, _, earlier) = self.entries[bucket];
+            self.entries[bucket] = if last_print == print || last_at == 0 {
                 (print, writer, now.0, latest_by_another(last, writer), earlier)
             } else {
                 self.displaced_count += 1;
-                let lost = std::mem::replace(&mut self.displaced[ring_place(self.displaced_count)], last);
+                let lost = std::mem::replace(&mut self.entries[ring_place(self.displaced_count)], last);
                 let (older, newer) =
                     if lost.2 < self.forgotten.2 { (lost, self.forgotten) } else { (self.forgotten, lost) };
                 self.forgotten = (0, newer.1, newer.2, newer.3.max(latest_by_another(older, newer.1)), 0);
@@ -130,18 +131,30 @@ impl Table {
 
     fn has_other_since(&mut self, mark: Mark, writer: u32, since: Instant) -> bool {
         self.file();
-        let (bucket, print) = place(mark);
-        let (mut entry, since) = (self.buckets[bucket], since.0.max(1));
-        for _ in 0..LONGEST_WALK {
-            let (its_print, _, at, _, earlier) = entry;
+        let ((mut here, print), since) = (place(mark), since.0.max(1));
+        let mut walked = SmallVec::<[usize; LONGEST_WALK]>::new();
+        while walked.len() < LONGEST_WALK {
+            let entry @ (its_print, _, at, _, earlier) = self.entries[here];
             if its_print == print && latest_by_another(entry, writer) >= since {
                 return true;
-            } else if at < since || earlier == 0 {
+            } else if at < since {
+                return false;
+            }
+            // Two busy keys displace each other all the time. So each key's entries are merged as they are met.
+            match walked.iter().find(|&&later| self.entries[later].0 == its_print) {
+                Some(&later) => {
+                    let (_, later_writer, _, others_at, _) = &mut self.entries[later];
+                    *others_at = latest_by_another(entry, *later_writer).max(*others_at);
+                    self.entries[walked[walked.len() - 1]].4 = earlier;
+                }
+                None => walked.push(here),
+            }
+            if earlier == 0 {
                 return false;
             } else if earlier + DISPLACED_KEYS <= self.displaced_count {
                 return latest_by_another(self.forgotten, writer) >= since;
             }
-            entry = self.displaced[ring_place(earlier)];
+            here = ring_place(earlier);
         }
         true
     }
@@ -161,9 +174,9 @@ fn ring_place(number: u64) -> usize {
 #[inline]
 fn place(mark: Mark) -> (usize, u32) {
     match mark {
-        Mark::Key(hash) => (hash as usize % KEY_BUCKETS, (hash >> 32) as u32),
-        Mark::SomeOfSlot(slot) => (KEY_BUCKETS + 2 * usize::from(slot), 0),
-        Mark::AllOfSlot(slot) => (KEY_BUCKETS + 2 * usize::from(slot) + 1, 0),
+        Mark::Key(hash) => (KEYS_AT + hash as usize % KEY_BUCKETS, (hash >> 32) as u32),
+        Mark::SomeOfSlot(slot) => (SLOTS_AT + 2 * usize::from(slot), 0),
+        Mark::AllOfSlot(slot) => (SLOTS_AT + 2 * usize::from(slot) + 1, 0),
         Mark::AllOfPartition(partition) => (PARTITIONS_AT + usize::from(partition), 0),
         Mark::SomeOfPartition(_) => unreachable!("only a listing meets it, and none is ever too late"),
     }
@@ -176,7 +189,7 @@ mod tests {
     use super::*;
 
     /// Compares each answer with the whole history's. Returns how many were needless.
-    fn count_false_alarms(writes: u64, keys: u64, oldest: u64) -> usize {
+    fn count_false_alarms(hash_of: fn(u64) -> u64, keys: u64, oldest: u64) -> usize {
         let (mut table, mut history) = (RecentWrites::new(1).0.into_inner(), BTreeMap::new());
         let mut seed = 1u64;
         let mut below = |limit: u64| {
@@ -184,9 +197,8 @@ mod tests {
             (seed >> 33) % limit
         };
         let is_false_alarm = |at: &u64| {
-            let [(written, writer), (asked, asker)] = [(); 2].map(|()| {
-                (below(keys).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(20), below(2) as u32 + 1)
-            });
+            let [(written, writer), (asked, asker)] =
+                [(); 2].map(|()| (hash_of(below(keys)), below(2) as u32 + 1));
             table.note(Mark::Key(written), writer, Instant(*at));
             history.insert((written, writer), *at);
             let since = at.saturating_sub(below(oldest));
@@ -195,13 +207,25 @@ mod tests {
             assert!(answer || !is_so, "a write was missed");
             answer != is_so
         };
-        (1..=writes).filter(is_false_alarm).count()
+        (1..=3 * DISPLACED_KEYS).filter(is_false_alarm).count()
     }
 
     #[test]
     fn no_write_is_missed_and_none_is_imagined_while_its_key_is_remembered() {
-        assert_eq!(count_false_alarms(3 * DISPLACED_KEYS, 200_000, DISPLACED_KEYS / 2), 0);
-        assert!(count_false_alarms(3 * DISPLACED_KEYS, 200_000, 3 * DISPLACED_KEYS) > 0);
+        let spread = |key: u64| key.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(20);
+        assert_eq!(count_false_alarms(|key| key << 32, 5, 1000), 0);
+        assert_eq!(count_false_alarms(|key| (key << 32) | (key % 50), 1000, DISPLACED_KEYS / 2), 0);
+        assert_eq!(count_false_alarms(spread, 200_000, DISPLACED_KEYS / 2), 0);
+        assert!(count_false_alarms(spread, 200_000, 3 * DISPLACED_KEYS) > 0);
+    }
+
+    #[test]
+    fn keys_that_keep_displacing_each_other_raise_no_alarm() {
+        let mut table = RecentWrites::new(1).0.into_inner();
+        (1..1000).for_each(|at| table.note(Mark::Key((at % 3) << 32), (at % 3) as u32, Instant(at)));
+        let alarms = [(1, 1), (7, 1), (2, 1)]
+            .map(|(key, writer)| table.has_other_since(Mark::Key(key << 32), writer, Instant(1)));
+        assert_eq!(alarms, [false, false, true]);
     }
 
     #[test]

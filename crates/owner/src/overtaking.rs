@@ -272,8 +272,24 @@ impl<N: Neighbour> Owner<N> {
             end_of_turn().await;
             marks.take();
             sessions.take();
-            orders.take().into_iter().for_each(|(source, doubt)| self.go_on(source, doubt));
+            for (source, doubt) in orders.take() {
+                if self.has_lost_its_place(&source) {
+                    self.answer(source, Answer::Returned)
+                } else {
+                    self.go_on(source, doubt)
+                }
+            }
         }
+    }
+
+    /// S290: a place among the waiting is worth nothing if the partition has been away meanwhile. A caller's permit ends then.
+    fn has_lost_its_place(&self, source: &Source<N>) -> bool {
+        let (Source::Neighbour(ordered), arrived_at) = (source, self.arrived_at(source.order())) else {
+            return false;
+        };
+        ordered.order().writes()
+            && !ordered.order().work.is_keyless()
+            && ordered.is_too_late(arrived_at, |since| arrived_at >= since)
     }
 }
 
