@@ -1,6 +1,6 @@
 # B791: after a zone's loss under load, a few partitions stay unserved for up to 27 s
 
-**Open.** Found by [the second run at full size](../second-run-at-full-size.md). No answer was wrong.
+**Traced and fixed as [B940](B940-heirs-split-the-seats.md),** whose cause is not the one guessed below. The fix has not run at full size. Found by [the second run at full size](../second-run-at-full-size.md). No answer was wrong.
 
 **How it shows.** Heirs log `this worker would serve it no better` again and again, for a partition that nobody has taken.
 About 16,000 requests of the second outage failed with a `TRYAGAIN` that named a memory node of the lost zone. We did not match them to these partitions.

@@ -1,5 +1,6 @@
 //! One partition whose owner is in doubt, and what its seats say.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use tenure_host::Instant;
@@ -100,6 +101,12 @@ impl Case {
         let named =
             || self.seats.iter().filter(|it| it.reading.is_some()).filter_map(|it| it.names(self.planned));
         named().find(|&cell| named().filter(|&other| other == cell).count() >= majority)
+    }
+
+    /// M51: of the seats that have been read, the first with the greatest epoch. All who read them agree on it.
+    pub fn latest(&self) -> Option<&Seat> {
+        let rank = |seat: &Seat| Some((seat.reading?.state?.epoch, Reverse(seat.member)));
+        self.seats.iter().filter(|seat| rank(seat).is_some()).max_by_key(|seat| rank(seat))
     }
 
     pub fn greatest_epoch(&self) -> u32 {

@@ -2,7 +2,8 @@
 //!
 //! **An heir takes a partition when the beats of the workers that a majority of its seats name have stood still there,
 //! while the heir's own landed.** Each later heir waits one beat longer. A seat also counts if it names nobody, or
-//! the heir itself, or a worker that has marked it because it cannot serve.
+//! the heir itself, or a worker that has marked it because it cannot serve. M51: the worker with the latest
+//! promise goes first, and at once if rivals have split the seats.
 //!
 //! Seats are too large to poll. So a worker watches the beats of the owners that the plan names for the nearest
 //! [`order::WatchedRange`]s, and opens a [`case::Case`] only for a partition that is overdue or in doubt.

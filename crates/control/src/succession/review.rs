@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_host::Instant;
+use tenure_host::{Instant, hooks};
 use tenure_pool::PartitionId;
 
 use super::case::Finding;
@@ -75,8 +75,18 @@ impl Watch {
         now: Instant,
     ) -> Option<Action> {
         let (me, majority, planned) = (self.me.cell, self.seating.majority, case.planned);
+        let answers = |member| self.heard_beats.count([member], |post| post.takes_beats(now)) > 0;
+        let (holder, latest) = (case.holder(majority), case.latest().filter(|seat| answers(seat.member)));
+        let is_split =
+            holder.is_none() && case.seats.iter().all(|it| it.reading.is_some() || !answers(it.member));
+        let is_mine = |seat: &Seat| seat.names(None) == Some(me);
+        let mends = is_split
+            && case.failures > 0
+            && latest.is_some_and(is_mine)
+            && !hooks::sabotaged("steering: M51");
         let overdue = |seat: &Seat| match seat.names(planned) {
-            _ if self.heard_beats.count([seat.member], |post| post.takes_beats(now)) == 0 => None,
+            _ if !answers(seat.member) => None,
+            _ if mends => Some(Overdue { by: Duration::MAX, is_marked: false }),
             None => match case.appointee.filter(|&cell| cell != me) {
                 None => Some(Overdue { by: now - case.opened_at, is_marked: false }),
                 // Two that take at once may split the seats, and to mend that revokes all that one of them has.
@@ -89,19 +99,26 @@ impl Watch {
             Some(cell) => self.heard_beats.overdue(seat.member, cell, at..at + 1, now),
         };
         let votes = || case.seats.iter().filter_map(|seat| Some((seat, overdue(seat)?)));
-        let holder = case.holder(majority);
         let has_failed = votes().filter(|(seat, _)| seat.names(planned) != Some(me)).count() >= majority;
         let is_settled = !has_failed && holder.is_some_and(|cell| cell != me && !self.still_fails(cell, at));
-        let is_named = case.seats.iter().any(|seat| seat.reading.is_some() && seat.names(None) == Some(me));
+        let is_named = case.seats.iter().any(is_mine);
 
         // A leaver takes only what it was given, and failed to open. It can hand that on without anyone's being deposed.
-        let may_take = !self.me.is_leaving || holder == Some(me);
+        let may_take = !self.me.is_leaving || holder == Some(me) || mends;
+        // A rival that has the latest promise is likely to have the next on its way, and a higher bid would undo both.
+        // It gets as long as this worker would need, so one with bad links holds up nobody with good ones.
+        let round_trips = BEAT + self.heard_beats.lateness;
+        let has_rival = latest.is_some_and(|seat| seat.names(None).is_some() && overdue(seat).is_none());
+        let turn =
+            if has_rival && !hooks::sabotaged("steering: M51.defers") { turn + round_trips } else { turn };
         let due = || votes().filter(|(_, overdue)| overdue.by >= turn && may_take);
         let due_since = (due().count() >= majority).then(|| case.due_since.unwrap_or(now));
         let confirmed =
             || due().filter(|(seat, _)| due_since.is_some_and(|since| seat.was_read_since(since)));
         let action = (confirmed().count() >= majority).then(|| {
-            let from = holder.or_else(|| confirmed().find_map(|(seat, _)| seat.names(planned)));
+            let from = holder
+                .or(mends.then_some(me))
+                .or_else(|| confirmed().find_map(|(seat, _)| seat.names(planned)));
             let cause = match from {
                 _ if confirmed().filter(|it| !it.1.is_marked).count() < majority => Cause::Marked,
                 None => Cause::Unowned,
@@ -114,7 +131,9 @@ impl Watch {
 
         let has_readings = case.seats.iter().any(|seat| seat.reading.is_some());
         if has_readings {
-            case.is_marked = is_named && !is_settled && (action.is_none() || case.failures > 0);
+            // A lost race says nothing against a mender, and its mark would call heirs to depose it.
+            let has_failed_alone = case.failures > u32::from(mends);
+            case.is_marked = is_named && !is_settled && (action.is_none() || has_failed_alone);
         }
         let owner = if has_readings { holder } else { case.finding.owner };
         case.finding = Finding { owner: owner.filter(|_| owner != planned), has_failed, is_here: false };

@@ -6,6 +6,7 @@ use super::timing::{OUT_OF_REACH, SILENCE};
 use super::*;
 use crate::board::cell::{Marks, Serial};
 use crate::plan::{Placement, Plan};
+use crate::testing::assert_noticed;
 use crate::worker::State;
 use crate::worker::tests::worker;
 
@@ -38,6 +39,8 @@ struct Rig {
     count: u64,
     /// Whom each seat names for every partition, if not the planned owner.
     named: BTreeMap<u16, Option<CellId>>,
+    /// By seat, if not 1.
+    epochs: BTreeMap<u16, u32>,
     /// `(member, cell)` whose beats have stopped, or carry marks.
     still: BTreeSet<(u16, CellId)>,
     marked: BTreeSet<(u16, CellId)>,
@@ -52,8 +55,8 @@ impl Rig {
     fn new(seats: &[u16], workers: u32) -> Rig {
         let (plan, now) = (Rc::new(View::new(fleet(workers, PARTITIONS))), Instant(1 << 40));
         let watch = Watch::new(heir(1), plan, seating(seats, PARTITIONS), now);
-        let (named, still, marked, cut, taken) = Default::default();
-        let mut rig = Rig { watch, now, count: 0, named, still, marked, cut, taken, seats_read: 0 };
+        let (named, epochs, still, marked, cut, taken) = Default::default();
+        let mut rig = Rig { watch, now, count: 0, named, epochs, still, marked, cut, taken, seats_read: 0 };
         rig.run(BEAT * 3);
         rig
     }
@@ -97,7 +100,11 @@ impl Rig {
                 self.watch.handle_reading(
                     member,
                     at,
-                    Some(SeatState { epoch: 1, holder, is_trusted: true }),
+                    Some(SeatState {
+                        epoch: self.epochs.get(&member.0).copied().unwrap_or(1),
+                        holder,
+                        is_trusted: true,
+                    }),
                     self.now,
                 );
             }
@@ -405,4 +412,58 @@ fn a_receiver_does_not_go_on_believing_that_its_giver_has_failed() {
     rig.watch.cases.get_mut(&0).unwrap().finding.has_failed = true;
     rig.watch.poll_actions(|_| Local::Changing, rig.now);
     assert_eq!(rig.watch.findings().count(), 0);
+}
+
+/// The heir has lost a race for partition 0, whose owner and middle seat have gone. Returns whether it then takes it, and marks it.
+fn after_a_race(named: [CellId; 2], epochs: [u32; 2], failures: usize) -> (bool, bool) {
+    let mut rig = Rig::new(&ALL, 3);
+    rig.cut.insert(1);
+    rig.silence(0, &ALL);
+    rig.named.extend([0, 2].into_iter().zip(named.map(Some)));
+    rig.epochs.extend([0, 2].into_iter().zip(epochs));
+    rig.run(OUT_OF_REACH);
+    (0..failures).for_each(|_| rig.watch.handle_takeover(0, false, rig.now));
+    for _ in 0..5 {
+        rig.tick(Duration::ZERO);
+        if !rig.taken.is_empty() {
+            break;
+        }
+    }
+    (rig.taken.contains_key(&0), rig.watch.marks().any(|at| at == 0))
+}
+
+fn one_rival_mends_a_split() {
+    assert_eq!([after_a_race([1, 2], [2, 2], 1), after_a_race([2, 1], [2, 3], 1)], [(true, false); 2]);
+    assert_eq!([after_a_race([2, 1], [2, 2], 1), after_a_race([1, 2], [2, 3], 1)], [(false, true); 2]);
+    assert_eq!(after_a_race([1, 2], [2, 2], 2), (true, true));
+}
+
+#[test]
+fn split_seats_are_mended_at_once_by_one_rival_which_marks_them_only_if_it_fails_again() {
+    one_rival_mends_a_split();
+    assert_noticed("M51", one_rival_mends_a_split);
+}
+
+fn a_rival_is_waited_for() {
+    let deference = |landing_ms| {
+        let [alone, second] = [0, 2].map(|named| {
+            let mut rig = Rig::new(&ALL, 3);
+            rig.silence(0, &ALL);
+            rig.named.insert(2, Some(named));
+            rig.epochs.insert(2, 2);
+            let has_taken = |_: &u32| {
+                rig.tick(Duration::from_millis(landing_ms));
+                rig.taken.contains_key(&0)
+            };
+            (0..100).find(has_taken).unwrap()
+        });
+        second - alone
+    };
+    assert!(deference(0) <= 2 && (3..=8).contains(&deference(100)), "{:?}", [0, 100].map(deference));
+}
+
+#[test]
+fn a_rival_with_one_later_promise_is_given_time_for_the_next() {
+    a_rival_is_waited_for();
+    assert_noticed("M51.defers", a_rival_is_waited_for);
 }

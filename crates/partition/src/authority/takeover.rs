@@ -1,15 +1,17 @@
 //! C3: taking a partition from an owner that is dead or silent, and may still be answering. There is no wait.
 
+use std::pin::pin;
 use std::rc::Rc;
 
 use futures_util::FutureExt;
-use futures_util::future::try_join;
+use futures_util::future::{Either, select, try_join};
 use tenure_host::hooks;
-use tenure_pool::{MemberId, PartitionId};
+use tenure_pool::{Health, MemberId, Members, PartitionId, Pool};
 
 use super::Recovery;
 use super::mending::yield_to_mender;
 use super::quorum::{Held, Sighting, gather, greatest_epoch, look_again, read_root};
+use crate::format::root::Root;
 use crate::format::seat::{Bid, Promise, Seat};
 use crate::{Error, Partition, Site};
 
@@ -33,18 +35,39 @@ impl Site {
         yield_to_mender(pool, id, &sightings).await?;
         // The caller may have seen a seat that has yet to answer here.
         let bid = Bid::new(seen_epoch.checked_add(1).unwrap_or(0).max(found_epoch + 1));
-        let promise = async |member| {
-            let sighting = sightings.iter().find(|sighting| sighting.name.member == member);
-            self.take_seat(id, member, bid, sighting.cloned()).await
-        };
-        let taking =
-            async { look_again(pool, id, gather(pool, id, root.seats.members(), promise).await?.1).await };
+        let taking = self.take_seats(id, root.seats.members(), bid, &sightings);
         // The log is a chain, so reading it takes a round trip a segment. As in a handover, it is read ahead.
         let preload = Recovery::skim(segments, id, root).map(|loaded| Ok(loaded.ok()));
         let ((root, held), loaded) = try_join(taking, preload).await?;
         let partition = Recovery::finish(loaded, self, id, (bid, root, held), true).await?;
         partition.check_witnesses(true).await?;
         Ok(partition)
+    }
+
+    async fn take_seats(
+        &self,
+        id: PartitionId,
+        seats: Members,
+        bid: Bid,
+        sightings: &[Sighting],
+    ) -> Result<(Root, Vec<Held>), Error> {
+        let pool = &self.segments.pool;
+        let known = |member| sightings.iter().find(|sighting| sighting.name.member == member).cloned();
+        let mut won = None;
+        if let Some(first) = first_to_ask(pool, &seats) {
+            let taking = pin!(self.take_seat(id, first, bid, known(first)));
+            match select(taking, pin!(pool.straggler(&seats, |member| member == first))).await {
+                Either::Left((Ok(held), _)) => won = Some(held),
+                Either::Left((Err(Error::Deposed), _)) => return Err(Error::Deposed),
+                // The seat that seemed away may do after all.
+                _ => {}
+            }
+        }
+        let promise = async |member| match won.as_ref().filter(|held| held.sighting.name.member == member) {
+            Some(held) => Ok(held.clone()),
+            None => self.take_seat(id, member, bid, known(member)).await,
+        };
+        look_again(pool, id, gather(pool, id, seats, promise).await?.1).await
     }
 
     /// Revokes the lease that the seat names, and puts a promise in place of the very bytes that named it.
@@ -77,4 +100,12 @@ impl Site {
             hooks::probe("authority: a seat changed during a takeover");
         }
     }
+}
+
+/// M50: two rivals can win a seat each, and with the third away neither has the partition. So while one is away, all ask for
+/// the same seat first, and only its winner asks for another.
+fn first_to_ask(pool: &Pool, seats: &Members) -> Option<MemberId> {
+    let is_present = |member: &MemberId| pool.health(*member) == Health::Sound && !pool.is_silent(*member);
+    let is_ordered = !seats.iter().all(is_present) && !hooks::sabotaged("steering: M50");
+    seats.iter().copied().filter(is_present).min().filter(|_| is_ordered)
 }

@@ -14,7 +14,7 @@ const PROVOKED_ODDS: usize = 10;
 
 #[derive(Default)]
 pub struct Hooks {
-    sabotage: Option<String>,
+    pub sabotage: RefCell<Option<String>>,
     probes: RefCell<BTreeMap<&'static str, u64>>,
     pub interrupted: RefCell<BTreeSet<&'static str>>,
     /// Each site's odds, drawn when it is first asked. Most sites are off in most runs.
@@ -24,7 +24,7 @@ pub struct Hooks {
 impl Hooks {
     pub fn new(sabotage: Option<&str>, provoked: &[&'static str]) -> Hooks {
         let provocations = RefCell::new(provoked.iter().map(|&name| (name, Some(PROVOKED_ODDS))).collect());
-        Hooks { sabotage: sabotage.map(str::to_owned), provocations, ..Hooks::default() }
+        Hooks { sabotage: sabotage.map(str::to_owned).into(), provocations, ..Hooks::default() }
     }
 
     pub fn has_reached(&self, probe: &str) -> bool {
@@ -66,7 +66,12 @@ impl Observer for Watcher {
     }
 
     fn sabotaged(&self, rule: &'static str) -> bool {
-        self.0.hooks.sabotage.as_deref().is_some_and(|rules| rules.split('+').any(|broken| broken == rule))
+        self.0
+            .hooks
+            .sabotage
+            .borrow()
+            .as_deref()
+            .is_some_and(|rules| rules.split('+').any(|broken| broken == rule))
     }
 
     fn spend(&self, work: Work, count: usize) {
