@@ -320,6 +320,10 @@ impl Partition {
             }
         }
         let (pool, held) = (&self.segments().pool, self.authority.give_up());
+        // With no seat to visit, `gather` would report that none has a root.
+        if held.is_empty() {
+            return Err(Error::Deposed);
+        }
         let last_root = self.authority.own_root().filter(|_| !hooks::sabotaged("M3.root"));
         let unowned = Promise { bid: Bid::new(self.epoch() + 1), lease: None };
         let promise_for = |member| match &offer {
@@ -385,4 +389,19 @@ async fn next_beat(shortest: Duration, wanted: Duration) {
     let doublings = (wanted.min(SLOWEST_POLL).div_duration_f32(shortest) as u32).max(1).ilog2();
     let period = shortest * (1 << doublings);
     sleep_until(Instant((now().0 + 1).next_multiple_of(period.as_nanos() as u64))).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::Error;
+    use crate::space::testing::with_partition;
+
+    #[test]
+    fn a_giver_that_has_been_deposed_reports_no_damage() {
+        with_partition(async |partition, _| {
+            partition.authority.depose();
+            let outcome = partition.hand_over(None).await;
+            assert!(matches!(outcome, Err(Error::Deposed)), "{outcome:?}");
+        });
+    }
 }
