@@ -1,6 +1,6 @@
 # B792: on uneven machines, partitions move all the time
 
-**Open, and not traced.** Found by [the second run at full size](../second-run-at-full-size.md), and before that [by the rehearsal](../rehearsal.md#what-stands-in-the-way-in-order). What it costs clients was not measured.
+**Its one known cause is fixed ([B942](B942-relief-feeds-stalled-workers.md)), and so is the guess below.** That has not run at full size. Found by [the second run at full size](../second-run-at-full-size.md), and before that [by the rehearsal](../rehearsal.md#what-stands-in-the-way-in-order). What it costs clients was not measured.
 
 **How it shows.** The three outages made 94,000, 80,000 and 58,000 moves, where their joins and leaves needed about 27,000.
 In the second's quiet peak of 10 s, the planner began moves 80 times because a worker was short of capacity, and 2,418 partitions moved. The median node's threads were 45% busy.

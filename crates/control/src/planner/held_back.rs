@@ -9,8 +9,6 @@ use tenure_host::hooks;
 
 use crate::worker::CellId;
 
-/// The median of fewer partitions says little.
-const FEWEST: usize = 16;
 /// Of the usual rate. Above this, the difference may be chance.
 const HELD_BACK: f32 = 0.7;
 
@@ -24,7 +22,6 @@ pub fn add_what_is_held_back<'a>(
     }
     let mut workers = BTreeMap::<_, Vec<_>>::new();
     loads.for_each(|(owner, load)| workers.entry(owner).or_default().push(load));
-    workers.retain(|_, loads| loads.len() >= FEWEST);
     let medians = Vec::from_iter(workers.values().filter_map(|loads| median(loads.iter().map(|it| **it))));
     let Some(usual) = median(medians.iter().copied()) else { return };
     for ((cell, loads), own) in workers.into_iter().zip(medians) {

@@ -94,9 +94,9 @@ impl Traffic {
         self.shifts.get(&cell).is_some_and(|&(count, _)| count != report.shifts)
     }
 
-    /// If that was recent.
+    /// If that was recent. Where the pool delays all, one partition's stall and its backlog look the same.
     pub fn shifted_at(&self, cell: CellId, now: Instant) -> Option<Instant> {
-        self.shifts.get(&cell)?.1.filter(|&at| now < at + SHIFT_AFTERMATH)
+        self.shifts.get(&cell)?.1.filter(|&at| now < at + SHIFT_AFTERMATH && !self.is_only_delayed(cell))
     }
 
     /// Whether a shift has just left it pressed.
@@ -121,17 +121,19 @@ impl Traffic {
 
     /// Those that are short of capacity, or soon will be. One may come twice.
     pub fn short(&self) -> impl Iterator<Item = CellId> {
-        let delayed = self.delayed.iter().filter(|cell| self.held_up_at.contains_key(cell));
-        self.limited.iter().chain(delayed).copied().chain(self.saturated())
+        self.limited.iter().copied().chain(self.stalling()).chain(self.saturations.keys().copied())
+    }
+
+    /// Those of the delayed that have themselves been held up lately.
+    fn stalling(&self) -> impl Iterator<Item = CellId> {
+        self.delayed.iter().copied().filter(|cell| self.held_up_at.contains_key(cell))
     }
 
     /// Their rates show what they can serve, and not what is asked of them. Balancing by those would feed the slowest
     /// and never settle, and each move would send waiting requests to the back of another queue.
     /// While any is pressed, those that are only delayed are not among them, or a slow pool would leave nobody to relieve it.
     pub fn saturated(&self) -> impl Iterator<Item = CellId> {
-        self.saturations
-            .keys()
-            .copied()
-            .filter(|cell| self.pressed.is_empty() || !self.delayed.contains(cell))
+        let all = self.saturations.keys().copied().chain(self.stalling());
+        all.filter(|cell| self.pressed.is_empty() || !self.delayed.contains(cell))
     }
 }

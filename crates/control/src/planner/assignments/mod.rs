@@ -82,8 +82,6 @@ pub struct Assignments {
     heirs_reviewed_at: Option<Instant>,
     /// The workers that the balancer wants to relieve, and when it will have its way.
     relief_at: BTreeMap<CellId, Instant>,
-    /// When it last had.
-    relieved_at: Option<Instant>,
 }
 
 impl Assignments {
@@ -116,7 +114,6 @@ impl Assignments {
             has_guests_to_review: true,
             heirs_reviewed_at: None,
             relief_at: BTreeMap::new(),
-            relieved_at: None,
         }
     }
 
@@ -315,7 +312,13 @@ impl Assignments {
             Some(_) => (self.balancer(fleet).finish().0, None),
             None => self.relieve(fleet, &before, now),
         };
-        self.relieved_at = relieved.map(|_| now).or(self.relieved_at);
+        let may_feed_any = levelling.is_some() || self.traffic.pressed().next().is_some();
+        for (from, to) in before.iter().zip(&after).filter_map(|(from, to)| from.bin().zip(to.bin())) {
+            assert!(
+                from == to || may_feed_any || can_take(receivers[to]),
+                "M52: a stalled worker is given more"
+            );
+        }
         let is_housing = before.iter().any(|spot| matches!(spot, Spot::Orphaned | Spot::Draining));
         let reason = levelling.or(is_housing.then_some(Reason::Leave)).or(relieved.map(Reason::Shortage));
         match after == before {
@@ -335,14 +338,14 @@ impl Assignments {
     /// A pass in which only workers whose own shortage has lasted give anything away. Also returns one that does. Spells of
     /// slowness that strike all in turn always leave some worker short, and must move nothing.
     fn relieve(&mut self, fleet: &Fleet, before: &[Spot], now: Instant) -> (Vec<Spot>, Option<CellId>) {
-        let short = BTreeSet::from_iter(self.traffic.short().filter_map(|cell| fleet.bin(cell)));
+        // M53: moves disturb the very rates that they were chosen by, so the next wait until those have been measured afresh.
+        let is_unmeasured = |it: &Line| {
+            it.placement.owner.and(it.placement.target).is_some() || it.arrived_within(UNMEASURED, now)
+        };
+        let is_steady = !self.lines.iter().any(is_unmeasured) || hooks::sabotaged("steering: M53");
+        let short = self.traffic.short().filter(|_| is_steady);
+        let short = BTreeSet::from_iter(short.filter_map(|cell| fleet.bin(cell)));
         let margin = |bin: Bin| match fleet.receivers()[bin] {
-            // Those that nearly qualify go along with another's relief, or each would have its own at some later time.
-            cell if self.traffic.is_only_delayed(cell)
-                && is_within(2 * PERSISTENT, self.relieved_at, now) =>
-            {
-                (bin, self.noise.share())
-            }
             cell if self.traffic.is_only_delayed(cell) => (bin, self.noise.share().max(DELAYED_MARGIN)),
             cell if self.traffic.shifted_at(cell, now).is_some() || self.traffic.is_overrun(cell) => {
                 (bin, 0.0)
@@ -354,7 +357,8 @@ impl Assignments {
         let changed = before.iter().zip(&wanted).filter(|(before, wanted)| before != wanted);
         let givers = changed.filter_map(|(before, _)| before.bin()).filter(|bin| short.contains(bin));
         let relief_at = |cell| {
-            let lasted_at = now + if is_urgent { CONFIRMED } else { PERSISTENT };
+            let lasted_at =
+                now + if is_urgent && !self.traffic.is_only_delayed(cell) { CONFIRMED } else { PERSISTENT };
             let due = self.traffic.shifted_at(cell, now).map_or(lasted_at, |at| at + AFTER_A_SHIFT);
             (cell, self.relief_at.get(&cell).map_or(due, |&then| then.min(due)))
         };
@@ -439,7 +443,7 @@ impl Assignments {
         too_slow
     }
 
-    /// An unowned partition is placed at once. If the first moves for new goals begin, returns why, and how many await.
+    /// Only after [`Assignments::withdraw`]. An unowned partition is placed at once. If the first moves for new goals begin, returns why, and how many await.
     pub fn order_moves(
         &mut self,
         fleet: &Fleet,
@@ -463,6 +467,11 @@ impl Assignments {
             |line: &Line| line.placement.owner.is_some_and(|owner| self.traffic.is_struck(owner, now));
         let admit = |line: &Line| self.pace.admit(line.load.into(), fleet_load, now) || is_pressing(line);
         let has_ordered = backlog.order(&mut self.lines, room, admit, turn, now);
+        for Placement { owner, target } in self.placements().into_iter().filter(|it| it.target.is_some()) {
+            assert!(owner != target, "a partition is moved to its owner");
+            assert!(target.is_some_and(|cell| fleet.is_member(cell)), "a partition is moved to no member");
+            assert!(owner.is_none_or(|cell| fleet.is_alive(cell)), "a dead worker is told to hand over");
+        }
         self.untold.take_if(|_| has_ordered).map(|reason| (reason, waiting))
     }
 }

@@ -318,10 +318,12 @@ impl Balancer {
         is_needed
     }
 
-    /// M31: where nearly all are saturated, those that are least so must do.
+    /// M31: where nearly all are saturated, those that are least so must do. M52: but only for a bin that is out of processor time.
+    /// Any other waits for what they wait for, and seems worse off just because they have stalled.
     fn level_despite_saturation(&mut self) -> bool {
         let suffers = |&bin: &Bin| self.may_give(bin) && self.spread.load(bin) > FAR_WORSE_OFF * self.share;
-        let givers = BTreeSet::from_iter((0..self.moods.len()).filter(suffers));
+        let is_curable = |bin: &Bin| self.pressed.contains(bin) || hooks::sabotaged("steering: M52");
+        let givers = BTreeSet::from_iter((0..self.moods.len()).filter(suffers).filter(is_curable));
         if self.saturated.is_empty() || givers.is_empty() || hooks::sabotaged("steering: M31.takers") {
             return false;
         }

@@ -237,7 +237,7 @@ fn report(rig: &mut Rig, workers: CellId, rate: impl Fn(CellId) -> f32, limit: f
     let report = |cell| Report {
         requests_per_second: 50_000,
         other_rate: Rate::new(rate(cell)),
-        effort: Effort { limit: limit(cell), ..Effort::default() },
+        effort: Effort { limit: limit(cell), ..Effort::strained_if(limit(cell) == Limit::Processor) },
         ..Report::new(worker(cell, Active).identity)
     };
     rig.assignments.note_loads((0..).zip(&Vec::from_iter((0..workers).map(report))), rig.now);
@@ -474,6 +474,8 @@ fn a_fleet_in_which_all_are_saturated_is_levelled_by_what_is_asked_of_it() {
 fn breaking_any_rule_for_loads_is_noticed() {
     assert_noticed("M25", loads_that_wander_for_seconds_move_nothing);
     assert_noticed("M25.delayed", queues_that_all_workers_have_move_only_a_gross_imbalance);
+    assert_noticed("M52", a_fleet_that_waits_for_the_pool_stands_still_whichever_workers_stall);
+    assert_noticed("M53", a_relief_waits_until_the_last_has_ended_and_been_measured);
     for rule in ["M31", "M31.takers"] {
         assert_noticed(rule, a_fleet_in_which_all_are_saturated_is_levelled_by_what_is_asked_of_it);
     }
@@ -498,4 +500,50 @@ fn one_worker_that_is_behind_is_relieved_though_the_others_are_nearly_as_busy() 
         !rig.plan(&states).is_empty()
     };
     assert!((0..40).any(&mut is_relieved));
+}
+
+/// B942: all are asked as much, and for seconds at a time most serve next to nothing. Each stall looks like a shift.
+#[test]
+fn a_fleet_that_waits_for_the_pool_stands_still_whichever_workers_stall() {
+    let (mut rig, states) = (Rig::new(8), [Active; 8]);
+    rig.settle(&states);
+    for tick in 0..300 {
+        let report = |cell: CellId| Report {
+            other_rate: Rate::new(if (cell + tick / 50) % 8 < 5 { 5.0 } else { 400.0 }),
+            shifts: (tick / 5) as u8,
+            effort: Effort { limit: Limit::Pool, busy_percent: 10, ..Effort::default() },
+            ..Report::new(worker(cell, Active).identity)
+        };
+        rig.assignments.note_loads((0..).zip(&Vec::from_iter((0..8).map(report))), rig.now);
+        assert_eq!(rig.plan(&states), [], "after {tick} tenths of a second");
+    }
+}
+
+#[test]
+fn a_joiner_takes_as_much_from_a_stalled_worker_as_from_the_others() {
+    let mut rig = Rig::new(8);
+    rig.settle(&[Active; 8]);
+    report(&mut rig, 8, |cell| if cell < 3 { 5.0 } else { 400.0 }, |_| Limit::Pool);
+    assert_eq!(rig.settle(&[Active; 16]), [4; 16]);
+}
+
+#[test]
+fn a_relief_waits_until_the_last_has_ended_and_been_measured() {
+    let (mut rig, states) = (Rig::new(4), [Active; 4]);
+    rig.settle(&states);
+    let goals = |rig: &Rig| Vec::from_iter(rig.assignments.lines.iter().map(|line| line.goal));
+    report(&mut rig, 4, |cell| if cell == 0 { 5600.0 } else { 4000.0 }, |_| Limit::Near);
+    let mut moves = (0..50).map(|_| rig.plan(&states)).find(|moves| !moves.is_empty()).unwrap();
+    let first = goals(&rig);
+    for _ in 0..50 {
+        report(&mut rig, 4, |cell| if cell == 2 { 12_000.0 } else { 4000.0 }, |_| Limit::Near);
+        moves = rig.plan(&states);
+    }
+    while !moves.is_empty() {
+        moves.iter().for_each(|&(at, _, to)| _ = rig.assignments.note_owner(at, Some(to), rig.now));
+        moves = rig.plan(&states);
+    }
+    (1..UNMEASURED.as_millis() / 100).for_each(|_| _ = rig.plan(&states));
+    assert_eq!(goals(&rig), first);
+    assert!(rig.settle(&states)[2] < 16);
 }
