@@ -10,7 +10,7 @@ use futures_util::future::{Either, select};
 use tenure_control::Control;
 use tenure_front::Front;
 use tenure_host::{Stream, TimeSlice, sleep, timeout};
-use tenure_orders::bulletin::{self, Bulletin, CLOCK_PATIENCE, Changes, Inquiry};
+use tenure_orders::bulletin::{self, Bulletin, CLOCK_PATIENCE, Changes, Inquiry, Sequel};
 use tenure_orders::link::{Reader, SILENCE_PATIENCE};
 use tenure_orders::wire::Malformed;
 use tenure_orders::{Failure, Routes};
@@ -69,7 +69,11 @@ impl Followers {
             let bytes = self.with_changes([before, told.clone()], |changes| {
                 let (max_value_bytes, time_ms) =
                     (front.config.max_value_bytes as u32, inquiry.take().map(|_| clock.time().latest_ms));
-                bulletin::encode(&(Bulletin { layout, max_value_bytes, time_ms, changes }, pool.generation()))
+                let sequel = Sequel {
+                    generation: pool.generation(),
+                    lacks_most_keepers: control.lacks_most_keepers(),
+                };
+                bulletin::encode(&(Bulletin { layout, max_value_bytes, time_ms, changes }, sequel))
             });
             timeout(SILENCE_PATIENCE, stream.write_all(&bytes)).await.ok_or(Failure::NotReading)??;
             drop(bytes);

@@ -76,6 +76,11 @@ impl Control {
         self.shared.heartbeat.has_stopped_landing()
     }
 
+    /// Then its plan may be that of the lesser side of a split, however late its term.
+    pub fn lacks_most_keepers(&self) -> bool {
+        self.shared.heartbeat.lacks_most_keepers()
+    }
+
     pub fn stats(&self) -> Stats {
         Stats { is_planner: self.shared.is_planner(), ..self.shared.stats.get() }
     }

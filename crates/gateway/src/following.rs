@@ -53,7 +53,7 @@ pub async fn follow(news: Rc<News>, seeds: Vec<String>, login: Login) {
     loop {
         let (address, stream) = search.first_to_answer(addresses, follower.patience.get() / 3).await;
         let following = pin!(try_join(follower.listen(&stream), follower.inquire(&stream)));
-        addresses = match select(following, pin!(follower.find_later_plan(&address))).await {
+        addresses = match select(following, pin!(follower.find_better_plan(&address))).await {
             Either::Left((Err(failure), _)) => {
                 hooks::probe("gateway: lost the node that it followed");
                 search.complain(&address, &failure);
@@ -74,7 +74,7 @@ pub async fn follow(news: Rc<News>, seeds: Vec<String>, login: Login) {
 
 impl Follower {
     /// S74. A node that cannot read the plan does not know that its own is old.
-    async fn find_later_plan(&self, followed: &str) -> String {
+    async fn find_better_plan(&self, followed: &str) -> String {
         let (mut questions, mut count) = (FuturesUnordered::new(), 1);
         loop {
             if questions.is_empty() {
@@ -92,10 +92,11 @@ impl Follower {
             } else if self.has_doubted.get() {
                 count = MOST_SECOND_OPINIONS.min(2 * count);
                 let mut others = Vec::from_iter(self.search.addresses(followed).into_iter().take(count));
-                if count == MOST_SECOND_OPINIONS {
+                // The lesser side of a split takes all the others for dead.
+                if count == MOST_SECOND_OPINIONS || self.search.lacks_most_keepers.get() {
                     others.extend(self.search.former_addresses().into_iter().take(count));
                 }
-                questions.extend(others.into_iter().map(|address| self.search.has_later_plan(address)));
+                questions.extend(others.into_iter().map(|address| self.search.has_better_plan(address)));
             } else {
                 count = 1;
             }
@@ -125,9 +126,10 @@ impl Follower {
         let (news, mut reader, mut routes) =
             (&self.news, Reader::new(stream, || ()), Rc::<Routes>::default());
         loop {
-            let (Bulletin { layout, max_value_bytes, time_ms, changes }, generation) =
-                bulletin::decode_with_generation(&reader.body().await?)?;
-            news.generation.update(|known| known.max(generation));
+            let (Bulletin { layout, max_value_bytes, time_ms, changes }, sequel) =
+                bulletin::decode_bulletin(&reader.body().await?)?;
+            news.generation.update(|known| known.max(sequel.generation));
+            self.search.lacks_most_keepers.set(sequel.lacks_most_keepers);
             let (layout, _) = news.layout.get().unwrap_or((layout, 0));
             if let Some(time_ms) = time_ms
                 && let Some((asked_at, wanted)) = self.asked.take()

@@ -32,13 +32,16 @@ pub struct Search {
     seeds: Vec<String>,
     /// Of nodes that have died or left, and so may be started there again. The latest is first.
     former: RefCell<Vec<String>>,
+    /// Whether the node that is followed said so in its last bulletin.
+    pub lacks_most_keepers: Cell<bool>,
     login: Login,
     complained_at: Cell<Option<Instant>>,
 }
 
 impl Search {
     pub fn new(news: Rc<News>, seeds: Vec<String>, login: Login) -> Search {
-        Search { news, seeds, former: RefCell::default(), login, complained_at: Cell::default() }
+        let (former, lacks_most_keepers, complained_at) = Default::default();
+        Search { news, seeds, former, lacks_most_keepers, login, complained_at }
     }
 
     /// The plan soon forgets the dead, so the gateway has to remember them.
@@ -98,17 +101,22 @@ impl Search {
         tries.next().await.expect("--cluster has an address")
     }
 
-    /// Returns the address if its node has a later plan than the gateway.
-    pub async fn has_later_plan(&self, address: String) -> Option<String> {
+    /// Returns the address if its node has a better plan than the gateway. S315: one keeper is enough to elect a planner, so the
+    /// lesser side of a split often has the later term. Terms count only between nodes that are alike in that.
+    pub async fn has_better_plan(&self, address: String) -> Option<String> {
         let ask = async {
             let stream = self.dial(&address).await.ok()?;
             stream.write_all(&bulletin::encode(&Inquiry { doubted: Vec::new() })).await.ok()?;
             let body = Reader::new(&stream, || ()).body().await.ok()?;
-            let Bulletin { layout, changes, .. }: Bulletin = bulletin::decode(&body).ok()?;
-            changes?.apply(&Routes::default(), layout).ok()
+            let (Bulletin { layout, changes, .. }, sequel) = bulletin::decode_bulletin(&body).ok()?;
+            Some((sequel.lacks_most_keepers, changes?.apply(&Routes::default(), layout).ok()?.version))
         };
-        let routes = timeout(2 * MOST_PATIENCE, ask).await??;
-        (routes.version > self.news.routes.borrow().version).then_some(address)
+        let rank = |(lacks_most_keepers, version): (bool, u64)| {
+            (!lacks_most_keepers || hooks::sabotaged("S315"), version)
+        };
+        let offered = rank(timeout(2 * MOST_PATIENCE, ask).await??);
+        (offered > rank((self.lacks_most_keepers.get(), self.news.routes.borrow().version)))
+            .then_some(address)
     }
 
     async fn dial(&self, address: &str) -> Result<Stream, Failure> {

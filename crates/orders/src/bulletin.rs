@@ -37,6 +37,15 @@ pub struct Bulletin<C = Changes> {
     pub changes: Option<C>,
 }
 
+/// What follows a bulletin. Earlier releases send and read only its first fields, or none.
+#[derive(Serialize, Debug, PartialEq, Eq)]
+pub struct Sequel {
+    /// S83: the pool's.
+    pub generation: u32,
+    /// S315: of the node.
+    pub lacks_most_keepers: bool,
+}
+
 /// The difference between two routes, as far as a gateway needs them.
 #[derive(Serialize, Deserialize)]
 pub struct Changes {
@@ -118,9 +127,11 @@ pub fn decode_inquiry(body: &[u8]) -> Result<(Inquiry, bool), Malformed> {
     decode_with_sequel(body)
 }
 
-/// S83: a bulletin is followed by the pool's generation, which earlier releases neither send nor read.
-pub fn decode_with_generation(body: &[u8]) -> Result<(Bulletin, u32), Malformed> {
-    decode_with_sequel(body)
+pub fn decode_bulletin(body: &[u8]) -> Result<(Bulletin, Sequel), Malformed> {
+    let (bulletin, rest) = postcard::take_from_bytes(body).map_err(|_| Malformed)?;
+    let (generation, lacks_most_keepers) =
+        if rest.is_empty() { Default::default() } else { decode_with_sequel(rest)? };
+    Ok((bulletin, Sequel { generation, lacks_most_keepers }))
 }
 
 fn decode_with_sequel<T: DeserializeOwned, S: DeserializeOwned + Default>(
@@ -156,6 +167,18 @@ mod tests {
         assert!(bytes.len() < 400, "{}", bytes.len());
         let second = decode::<Changes>(&bytes[4..]).unwrap().apply(&first, LAYOUT).unwrap();
         assert_eq!([owners(&first), owners(&second)], [owners(&old), owners(&new)]);
+    }
+
+    #[test]
+    fn each_release_reads_the_bulletins_of_the_others() {
+        let bulletin =
+            || Bulletin::<Changes> { layout: LAYOUT, max_value_bytes: 1, time_ms: None, changes: None };
+        let sequel = |generation, lacks_most_keepers| Sequel { generation, lacks_most_keepers };
+        let forms =
+            [encode(&bulletin()), encode(&(bulletin(), 300_u32)), encode(&(bulletin(), sequel(300, true)))];
+        let read = forms.each_ref().map(|bytes| decode_bulletin(&bytes[4..]).unwrap().1);
+        assert_eq!(read, [sequel(0, false), sequel(300, false), sequel(300, true)]);
+        assert_eq!(decode_with_sequel::<Bulletin, u32>(&forms[2][4..]).unwrap().1, 300);
     }
 
     #[test]

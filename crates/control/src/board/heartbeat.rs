@@ -35,6 +35,8 @@ pub struct Heartbeat {
     landed_at: Cell<Option<Instant>>,
     landed_on_keeper_at: Cell<Option<Instant>>,
     keeper_time: Cell<Duration>,
+    /// By member, when the oldest beat was begun that has not landed.
+    owed_since: RefCell<BTreeMap<MemberId, Instant>>,
 }
 
 impl Heartbeat {
@@ -53,6 +55,7 @@ impl Heartbeat {
             landed_at: Cell::default(),
             landed_on_keeper_at: Cell::default(),
             keeper_time: Cell::default(),
+            owed_since: RefCell::default(),
         }
     }
 
@@ -79,6 +82,14 @@ impl Heartbeat {
 
     pub fn has_no_keeper(&self) -> bool {
         self.landed_on_keeper_at.get().is_some_and(|then| then.elapsed() >= OUT_OF_REACH)
+    }
+
+    /// S315: at most one side of a split reaches most keepers.
+    pub fn lacks_most_keepers(&self) -> bool {
+        let (keepers, owed_since) = (self.pool.board_members(), self.owed_since.borrow());
+        let missed =
+            keepers.iter().filter(|it| owed_since.get(it).is_some_and(|at| at.elapsed() >= OUT_OF_REACH));
+        2 * missed.count() >= keepers.len()
     }
 
     /// At each tick. A beat has one count on all members, so that a large pool uses up no more than a small one.
@@ -126,6 +137,7 @@ impl Heartbeat {
     /// One call at a time for each member. False if the beat did not land.
     pub async fn beat_on(&self, member: MemberId) -> Result<bool, PoolError> {
         let Some(occupant) = self.occupant.get() else { return Ok(false) };
+        self.owed_since.borrow_mut().entry(member).or_insert_with(now);
         let written = self.written.borrow_mut().remove(&member);
         let old = match written.filter(|old| old.serial().generation == occupant.generation) {
             Some(old) => old,
@@ -151,6 +163,7 @@ impl Heartbeat {
             return Ok(false);
         }
         self.written.borrow_mut().insert(member, new);
+        self.owed_since.borrow_mut().remove(&member);
         self.landed_at.set(Some(now()));
         if is_keeper && let Some(last) = self.landed_on_keeper_at.replace(Some(now())) {
             self.keeper_time.update(|time| time + last.elapsed().min(IDLE_BEAT));
