@@ -16,6 +16,8 @@ const FADING: u32 = 100;
 /// What a lost packet costs. An owner that loses many is better replaced, so such a read earns grace only after [`LONGEST`]
 /// without another.
 const RETRANSMISSION: Duration = Duration::from_millis(200);
+/// Heavy loss often strikes all connections at once. So one that has been late alone is not taken for held up for this long.
+const LOSSY: Duration = Duration::from_secs(10);
 
 /// Of one member.
 #[derive(Clone, Copy, Default)]
@@ -23,6 +25,7 @@ struct Record {
     grace: Duration,
     read_at: Instant,
     counts_from: Instant,
+    lossy_until: Instant,
 }
 
 impl Record {
@@ -32,24 +35,37 @@ impl Record {
 }
 
 #[derive(Default)]
-pub struct HoldUps(BTreeMap<MemberId, Record>);
+pub struct HoldUps {
+    records: BTreeMap<MemberId, Record>,
+    /// When the last long spell ended in which no member's read was answered.
+    released_at: Option<Instant>,
+}
 
 impl HoldUps {
     /// A read waits for no disk, whose delays the heirs share. The first may have waited for a connection.
     pub fn note_read(&mut self, member: MemberId, took: Duration, now: Instant) {
+        // M54: a lost packet delays one connection, and a hold-up all of them, from start to end.
+        let unheard_for = self.records.values().map(|it| now - it.read_at).fold(took, Duration::min);
+        let is_late = took >= RETRANSMISSION;
+        if unheard_for >= (took * 3 / 4).max(RETRANSMISSION / 2) && self.records.len() > 1 {
+            self.released_at = Some(now);
+        }
+        let is_alone = is_late && self.released_at.is_none_or(|at| now - at >= took / 4);
         let wanted = (2 * took).saturating_sub(BEAT).min(MOST_FOR_HOLD_UPS);
         let note = |last: &mut Record| {
-            let counts_from = if took >= RETRANSMISSION { now + LONGEST } else { last.counts_from };
-            *last = Record { grace: last.faded(now).max(wanted), read_at: now, counts_from };
+            let lossy_until = if is_alone { now + LOSSY } else { last.lossy_until };
+            let is_lost = is_late && (now < lossy_until || hooks::sabotaged("steering: M54"));
+            let counts_from = if is_lost { now + LONGEST } else { last.counts_from };
+            *last = Record { grace: last.faded(now).max(wanted), read_at: now, counts_from, lossy_until };
         };
-        self.0.entry(member).and_modify(note).or_insert(Record { read_at: now, ..Record::default() });
+        self.records.entry(member).and_modify(note).or_insert(Record { read_at: now, ..Record::default() });
     }
 
     /// What most members call for. A member that stalls, or a zone, is no fault of this worker's machine.
     pub fn grace(&mut self, now: Instant) -> Duration {
-        self.0.retain(|_, record| now - record.read_at < FADING * MOST_FOR_HOLD_UPS);
+        self.records.retain(|_, record| now - record.read_at < FADING * MOST_FOR_HOLD_UPS);
         let grace = |it: &Record| if now >= it.counts_from { it.faded(now) } else { Duration::ZERO };
-        let mut all = Vec::from_iter(self.0.values().map(grace));
+        let mut all = Vec::from_iter(self.records.values().map(grace));
         all.sort_unstable();
         let median = all.get(all.len().saturating_sub(1) / 2).filter(|_| !hooks::sabotaged("steering: M47"));
         median.copied().unwrap_or_default()
@@ -90,6 +106,29 @@ mod tests {
             assert_eq!(hold_ups.grace(now), Duration::ZERO);
             hold_ups.note_read(MemberId(0), RETRANSMISSION, now);
         }
+    }
+
+    /// Beats on three members for a second. Those that are `late` then answer after 250 ms, while the others go on.
+    fn grace_after_late_reads(late: &[u16]) -> Duration {
+        let (mut hold_ups, at) = (HoldUps::default(), |ms| Instant(0) + Duration::from_millis(ms));
+        for (ms, member) in (0..1250).step_by(40).flat_map(|ms| [0, 1, 2].map(|member| (ms, member))) {
+            if ms < 1000 || !late.contains(&member) {
+                hold_ups.note_read(MemberId(member), Duration::from_millis(1), at(ms));
+            }
+        }
+        late.iter().for_each(|&it| hold_ups.note_read(MemberId(it), Duration::from_millis(250), at(1250)));
+        hold_ups.grace(at(1250))
+    }
+
+    fn a_hold_up_is_no_loss() {
+        assert_eq!(grace_after_late_reads(&[0, 1, 2]), MOST_FOR_HOLD_UPS);
+        assert_eq!(grace_after_late_reads(&[0, 1]), Duration::ZERO);
+    }
+
+    #[test]
+    fn reads_that_are_all_late_together_earn_grace_at_once() {
+        a_hold_up_is_no_loss();
+        assert_noticed("M54", a_hold_up_is_no_loss);
     }
 
     #[test]
