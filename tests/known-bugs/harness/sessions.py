@@ -189,7 +189,7 @@ class Driver:
                     self.task = asyncio.ensure_future(self.refresh())
                     await asyncio.sleep(0.02 if hops > 2 else 0)
                     continue
-                if is_write and reply in ("closed", "timeout"):
+                if is_write and reply.startswith(("closed", "timeout", "UNKNOWN")):
                     known[1].add(serial)
                 if reply not in ("unreachable", "no owner"):
                     has_failed = True

@@ -1,13 +1,16 @@
 """Cuts compute nodes from each other, from clients and from memory nodes, one way or both, while others join and leave.
 
-After each round the network heals. Then every leaver must exit, the fleet must settle, and no read may have been wrong.
+A second load goes through two gateways. After each round the network heals. Then every leaver must exit, the fleet must settle,
+the gateways must serve every key again, and no read may have been wrong.
 Settings, from the environment: SEED, ROUNDS and THREADS.
 """
 
+import json
 import os
 import random
 import signal
 import time
+from types import SimpleNamespace
 
 from harness.checks import Bug, Failure, wait_for
 from harness.islands import Islands
@@ -45,14 +48,16 @@ def strike(fleet, dice):
 def case(lab, _):
     dice = random.Random(os.environ.get("SEED"))
     fleet = Islands(lab, compute=4, compute_args=["--threads", os.environ.get("THREADS", "1")])
-    load = Load(fleet, seconds=3600)
+    load, doors = Load(fleet, seconds=3600), lab.folder / "gateways"
+    doors.write_text(json.dumps([[fleet.start_gateway().listen] * 2 for _ in range(2)]))
+    relayed = Load(SimpleNamespace(lab=lab, seeds=doors), seconds=3600, prefix="g", any_key=True)
     for _ in range(int(os.environ.get("ROUNDS", "8"))):
         events = []
         for _ in range(dice.choice([1, 2, 3])):
             events.append(strike(fleet, dice))
             time.sleep(dice.random())
         time.sleep(7)
-        during = load.take()
+        during, relayed_during = load.take(), relayed.take()
         lab.run("nft", "flush chain inet cut out")
         try:
             took = wait_for(lambda: not any(node.running() for node in fleet.leaving), "the leavers exit", 50)
@@ -62,7 +67,13 @@ def case(lab, _):
         except Failure as failure:
             raise Bug(f"after {events}: {failure}") from failure
         time.sleep(1)
-        wrong = during["wrong"] + load.take()["wrong"]
+        wrong = during["wrong"] + relayed_during["wrong"] + load.take()["wrong"] + relayed.take()["wrong"]
+        time.sleep(1)
+        after = relayed.take()
+        wrong += after["wrong"]
+        if not after["done"] or after["longest"] > 1:
+            raise Bug(f"after {events}, the fleet has settled and its gateways have not: {after}")
+        print(f"gateways waited {relayed_during['longest']} s", end=" ")
         print(events, f"waited {during['longest']} s, settled {took:.1f} s after healing", during["errors"], flush=True)
         if wrong:
             raise Bug(wrong[0])

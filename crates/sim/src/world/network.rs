@@ -112,6 +112,7 @@ struct State {
     /// In nanoseconds.
     distances: BTreeMap<MachineId, u64>,
     jitters: BTreeMap<MachineId, u64>,
+    held_up_until: BTreeMap<MachineId, u64>,
     pipes: Vec<Pipe>,
     /// For each address, the threads that listen there and the connections that each has yet to accept.
     listeners: BTreeMap<String, BTreeMap<Endpoint, VecDeque<PipeId>>>,
@@ -152,6 +153,11 @@ impl Network {
     /// And each is later still, at random, by this much in the mean. One in a hundred is by seven times as much.
     pub fn jitter(&self, machine: MachineId, mean: Duration) {
         self.state.borrow_mut().jitters.insert(machine, mean.as_nanos() as u64);
+    }
+
+    /// All that the machine sends or is sent in the next `span` waits until its end. That is no fault of the machine.
+    pub fn hold_up(&self, world: &World, machine: MachineId, span: Duration) {
+        self.state.borrow_mut().held_up_until.insert(machine, world.now.get() + span.as_nanos() as u64);
     }
 
     pub fn spoil(&self, world: &World, one: MachineId, other: MachineId, link: BadLink) {
@@ -393,7 +399,12 @@ impl State {
             0 => 0,
             mean @ 1_u64.. => (mean as f64 * (-world.dice.fraction().ln()).powf(1.5) / 1.33) as u64,
         };
-        let time = world.own_time() + distance + jitter + world.dice.between(latency / 2..=latency);
+        let held_up =
+            [pipe.from, pipe.to].into_iter().filter_map(|end| self.held_up_until.get(&end).copied());
+        let time = held_up.fold(world.own_time(), u64::max)
+            + distance
+            + jitter
+            + world.dice.between(latency / 2..=latency);
         if let Some(link) = self.bad_links.get(&(pipe.from.min(pipe.to), pipe.from.max(pipe.to)))
             && pipe.held_until <= world.now.get()
         {

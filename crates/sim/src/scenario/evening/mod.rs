@@ -33,6 +33,9 @@ pub struct Evening {
     /// The load, as a rough percentage of what the fleet could serve
     #[arg(long, default_value_t = Evening::USUAL.load, value_parser = value_parser!(u32).range(1..=300))]
     pub load: u32,
+    /// This percentage of the requests are writes
+    #[arg(long, default_value_t = Evening::USUAL.writes, value_parser = value_parser!(u32).range(..=100))]
+    pub writes: u32,
     /// With 2,048, a node has about as many as in a full-size fleet
     #[arg(long, default_value_t = Evening::USUAL.partitions, value_parser = value_parser!(u32).range(64..=4096))]
     pub partitions: u32,
@@ -51,6 +54,9 @@ pub struct Evening {
     /// Added to it at random, in the mean, with a long tail
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(..=50_000))]
     pub pool_jitter_us: u64,
+    /// About once a second each node's machine holds up all its packets, for this long in the mean, and five times that at most
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(..=200))]
+    pub hold_up_ms: u64,
     /// How long a client waits for a reply before it closes the connection and tries again
     #[arg(long, default_value_t = Evening::USUAL.patience_ms, value_parser = value_parser!(u64).range(10..=5000))]
     pub patience_ms: u64,
@@ -89,12 +95,14 @@ impl Evening {
     pub const USUAL: Evening = Evening {
         weight: 50,
         load: 50,
+        writes: 10,
         partitions: 256,
         uneven: 0,
         withheld: 0,
         withheld_from_pool: 0,
         pool_delay_us: 0,
         pool_jitter_us: 0,
+        hold_up_ms: 0,
         patience_ms: 1000,
         peak_seconds: 3,
         loses_a_zone: false,

@@ -11,7 +11,7 @@ use tenure_host::{sleep, spawn};
 use super::{Evening, FEWEST_NODES, KEYS, MOST_NODES, Phase, ZONES, zone_of};
 use crate::scenario::cluster::{Cluster, ComputeNode};
 use crate::workload::{Crowd, Manners, PROMPT};
-use crate::world::{Clock, Costs, Death, Process};
+use crate::world::{Clock, Costs, Death, Process, World};
 
 pub const CALLERS: usize = 4;
 const WITHHELD_SPELL: Duration = Duration::from_millis(30);
@@ -38,7 +38,7 @@ impl Cluster {
         self.world.most_events.update(|most| most * 400 / evening.weight);
         self.load().await?;
         let patience = Duration::from_millis(evening.patience_ms);
-        let manners = Manners { writes_percent: 10, patience, persistence: PERSISTENCE };
+        let manners = Manners { writes_percent: evening.writes as usize, patience, persistence: PERSISTENCE };
         let crowd = Crowd::new(self.workload.clone(), KEYS, manners);
         for machine in (0..CALLERS).map(|_| self.new_machine()) {
             let caller = Process::new(format!("caller{}", machine.0), machine, Clock::default());
@@ -62,6 +62,17 @@ impl Cluster {
             self.world.network.move_away(node.machine, Duration::from_micros(evening.pool_delay_us) / 2);
             self.world.network.jitter(node.machine, Duration::from_micros(evening.pool_jitter_us) / 2);
         }
+    }
+}
+
+/// As `tests/known-bugs/harness/wire.c` does to real nodes.
+async fn hold_up_packets(world: Rc<World>, process: Rc<Process>, mean: Duration) {
+    let around = |mean: Duration| mean.mul_f64(-world.dice.fraction().ln());
+    while process.is_alive() {
+        sleep(around(SECOND)).await;
+        let span = around(mean).min(5 * mean);
+        world.network.hold_up(&world, process.machine, span);
+        sleep(span).await;
     }
 }
 
@@ -148,6 +159,13 @@ impl Stage {
     fn charge(&self, process: &Rc<Process>, costs: Costs, withheld_percent: u32) {
         let (world, process) = (self.cluster.world.clone(), process.clone());
         process.set_costs(&world, costs);
+        if self.evening.hold_up_ms > 0 {
+            spawn(hold_up_packets(
+                world.clone(),
+                process.clone(),
+                Duration::from_millis(self.evening.hold_up_ms),
+            ));
+        }
         spawn(async move { process.withhold_processor(&world, withheld_percent, WITHHELD_SPELL).await });
     }
 
