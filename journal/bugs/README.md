@@ -19,15 +19,13 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B583](B583-pending-segments-stay.md) | An owner keeps a few segments that it never uses | Seen in one seed, and not traced |
 | [B631](B631-no-moves-under-overload.md) | An overloaded, uneven fleet is not levelled | Fixed, except near full capacity |
 | [B632](B632-moves-take-a-minute.md) | At full size, a doubling takes over 20 s, and a shrink up to 90 | Now 8 and 9 s. The aim is 3 |
-| [B675](B675-live-nodes-are-taken-over.md) | On rented machines, live nodes are taken over | Fixed in the simulator. It still happens at full size |
+| [B675](B675-live-nodes-are-taken-over.md) | On rented machines, live nodes are taken over | B944 was a cause. Not run again at full size |
 | [B680](B680-gaps-at-full-rate.md) | Heavy writes leave gaps in the archive | Three causes fixed. A flood into a small pool can still do it |
 | [B690](B690-full-pool-stops-taking-expire.md) | A full pool can stop taking `EXPIRE` for good | Traced. No small change cures it |
 | [B755](B755-standby-exits-at-its-start.md) | `tenure standby` exited within seconds of its start, beside a killed node | Seen once, and not traced |
 | [B810](B810-roomy-pool-says-it-is-full.md) | A nearly empty pool once answered `OOM` | Not traced |
 | [B790](B790-a-busy-connection-falls-behind.md) | Where reads are slow, a busy connection falls behind | Known by arithmetic |
-| [B791](B791-marked-partitions-wait.md) | After a zone's loss under load, a few partitions stay unserved for up to 27 s | Known from the code, and not traced |
-| [B792](B792-relief-never-rests.md) | On uneven machines, partitions move all the time | Not traced |
-| [B793](B793-handover-reports-damage.md) | A handover that meets a takeover logs damage | Not traced |
+| [B792](B792-relief-never-rests.md) | On uneven machines, partitions move all the time | B942 was a cause. Not run again at full size |
 | [B794](B794-probes-count-as-misses.md) | `keyspace_misses` counts reads that no client sent | Known from the code |
 | [B1000](B1000-busy-connection-stays-refused.md) | After an outage, a gateway refuses the writes of a shared connection for as long as it stays busy | Traced by the code |
 | [B1002](B1002-word-waits-behind-long-order.md) | On a narrow link that carries values of megabytes, a gateway's contended write is never answered | Traced by the code |
@@ -285,6 +283,12 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B928](B928-feed-begun-in-a-gap-hides-it.md) | A feed that began during a gap left keys out |
 | [B930](B930-standby-after-an-accepted-loss.md) | After an accepted loss, a standby claimed every write |
 | [B934](B934-a-google-key-is-printed.md) | A Google key was printed |
+| [B791](B791-marked-partitions-wait.md), [B940](B940-heirs-split-the-seats.md) | After a zone's loss, heirs split the two seats that were left |
+| [B793](B793-handover-reports-damage.md) | A handover that met a takeover logged damage |
+| [B941](B941-a-burst-never-ends.md) | A burst of writes left a lasting collapse |
+| [B942](B942-relief-feeds-stalled-workers.md) | Stalled workers looked idle, and were given more |
+| [B944](B944-a-hold-up-takes-the-grace.md) | A hold-up of 200 ms took away a node's grace |
+| [B946](B946-gateway-follows-the-minority.md) | A gateway followed the lesser side of a split |
 | [B967](B967-slow-link-stops-the-archive.md) | A slow link stopped the archive, or a follower |
 | [B968](B968-folder-markers-hide-the-newest-commit.md) | Objects for folders hid the newest commit |
 | [B979](B979-overwrite-forgets-the-delay.md) | `--overwrite` forgot the delay |
