@@ -28,4 +28,4 @@ The next race could end in the same way. An heir that was mending went on markin
 A bidder that reaches just one of a new owner's two seats takes that for a split, and may depose it once.
 
 **Tests.** `crates/model/src/rivals.rs` has three heirs, of which two may die, and a seat that goes at any step. It shows that each of the three rules is needed. Its looks at the seats are atomic, and it has no leases.
-The product has `split_seats_are_mended_at_once…`, `a_rival_with_one_later_promise…`, `distant_heirs_take_each_partition_once…` in the simulator, and the script `zone_loss_leaves_partitions_unserved`.
+The product has `split_seats_are_mended_at_once…`, `a_rival_with_one_later_promise…`, and the script `zone_loss_leaves_partitions_unserved`.

@@ -10,7 +10,7 @@ use tenure_control::{Control, Holder, Identity, NodeId, PlannerThread, ProcessId
 use tenure_host::hooks::{self, Work};
 use tenure_host::{Mailbox, Postbox, next_turn, sleep, spawn};
 use tenure_partition::{Site, read_seats};
-use tenure_pool::{Lane, Leases, MemberId, Options, Pool};
+use tenure_pool::{Lane, Leases, Options, Pool};
 use tenure_verbs::Secrets;
 
 use super::shelf::{Loads, Shelf};
@@ -186,17 +186,6 @@ impl Fleet {
             owned += usize::from(seats[0].unwrap().holder.is_some());
         }
         owned
-    }
-
-    /// By partition, the greatest on the members that are given.
-    pub async fn epochs(&self, members: Range<u16>) -> Vec<u32> {
-        let (pool, all) = (self.pool().await, Vec::from_iter(0..PARTITIONS));
-        let mut epochs = vec![0; all.len()];
-        for member in members.map(MemberId) {
-            let seats = read_seats(&pool, member, &all, Lane::Request).await.unwrap();
-            epochs.iter_mut().zip(seats).for_each(|(epoch, seat)| *epoch = seat.unwrap().epoch.max(*epoch));
-        }
-        epochs
     }
 
     pub async fn planner(&self) -> usize {

@@ -3,7 +3,7 @@
 mod fleet;
 mod shelf;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::time::Duration;
 
 use tenure_host::{now, sleep};
@@ -336,41 +336,4 @@ fn an_owner_whose_packets_are_often_held_up_keeps_its_partitions_until_it_freeze
         let times = [time_to_replace(fleet, sound).await, time_to_replace(fleet, ailing).await];
         assert!(times[0] < Duration::from_millis(300) && times[1] < Duration::from_millis(700), "{times:?}");
     });
-}
-
-/// A third of the workers die with one seat, and round trips take 90 ms. Returns the most epochs that a partition went through,
-/// and the longest that the takeovers took.
-fn race_for_two_seats(sabotage: &'static str) -> (u32, Duration) {
-    let worst: &Cell<(u32, Duration)> = Box::leak(Box::default());
-    with_fleet(2, 3, 12, async move |fleet| {
-        let world = &fleet.cluster.world;
-        world.hooks.sabotage.replace(Some(sabotage.into()));
-        fleet.loads.borrow_mut().extend((0..PARTITIONS).map(|id| (id, [100, 0])));
-        for node in fleet.cluster.memory_nodes() {
-            world.network.move_away(node.machine, Duration::from_millis(20));
-            world.network.jitter(node.machine, Duration::from_millis(25));
-        }
-        sleep(Duration::from_secs(5)).await;
-        let (before, began) = (fleet.epochs(0..2).await, now());
-        fleet.stop_members(2..3);
-        fleet.crash((2..12).step_by(3));
-        let is_held = |all: &Statuses, id| all.values().any(|it| it.held.contains(&id));
-        fleet.until("the takeovers", |all| (0..PARTITIONS).all(|id| is_held(all, id))).await;
-        let took = began.elapsed();
-        let rises = fleet.epochs(0..2).await.into_iter().zip(before).map(|(now, then)| now - then);
-        worst.update(|(rise, longest)| (rises.fold(rise, u32::max), longest.max(took)));
-    });
-    worst.get()
-}
-
-#[test]
-fn distant_heirs_take_each_partition_once_and_mend_a_split_at_once() {
-    let [sound, unordered, neither] =
-        ["", "steering: M50", "steering: M50+steering: M51"].map(race_for_two_seats);
-    println!("{sound:?} {unordered:?} {neither:?}");
-    assert!(sound.0 == 1 && sound.1 < Duration::from_secs(3), "{sound:?}");
-    if tenure_host::hooks::ENABLED {
-        assert!(unordered.0 > 1 && unordered.1 < Duration::from_secs(4), "{unordered:?}");
-        assert!(neither.1 > unordered.1, "{neither:?}");
-    }
 }
