@@ -19,12 +19,14 @@ None but the last was built.
 
 ## What waits for a deposit
 
-Only what the loss of a root would undo: acknowledging the first batch of a run, an heir's going on in an open run, and freeing. A root that only ends a run counts as before.
-So with a whole host down an heir still serves reads, and a write is still refused promptly.
+Only what the loss of a root would undo: acknowledging the first batch of a run, an heir's going on in an open run, freeing, and refusing a batch that was sent. An heir's root that only ends a run counts as before, so with a whole host down it still serves reads.
+
+The first version let a refusal rest on two seats ([B1121](bugs/B1121-refused-write-returns-after-a-loss.md)), and had only `accept-loss` read deposits ([B1120](bugs/B1120-machine-from-snapshot-loses-writes.md)). An outside tester found both within twenty minutes.
 
 Bridges could have been kept, by depositing the root that closes one. But then a salvage would have to trust a lone seat to be the latest, which it cannot tell from two old disks. Such pools do without bridges.
 
 ## What is left
 
 - The loss of the host with two seats still stops its partitions until an operator runs `accept-loss`, which then gives up nothing.
+- While one host is away, an heir may leave out a write whose owner died with it in flight. If the other host is then lost, that write can appear after all.
 - The model check has no hosts. The simulator has the rule only with named zones.

@@ -1,7 +1,7 @@
 //! C80: a root that writes rest on is on two members that could share a write.
 //!
-//! Two seats make a root count, and with fewer than three hosts or zones they may be lost together. `accept-loss` then goes by
-//! the greatest root that is left. So a root is **safe** only once it is also somewhere else: on the third seat or, if that is
+//! Two seats make a root count, and with fewer than three hosts or zones they may be lost together. Heirs and `accept-loss` then
+//! go by the greatest root that is left. So a root is **safe** only once it is also somewhere else: on the third seat or, if that is
 //! late, in a **deposit**. That is the partition's unused place for a seat on another member. It is untrusted, and has no vote.
 
 use std::cell::Cell;
@@ -9,21 +9,23 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, join_all, select};
 use smallvec::SmallVec;
 use tenure_host::{hooks, spawn, timeout};
-use tenure_pool::{Health, Lane, MemberId, Sharing};
+use tenure_pool::{Health, Lane, MemberId, PartitionId, Pool, Sharing};
 
 use super::Authority;
-use super::quorum::Sighting;
+use super::quorum::{Sighting, can_trust};
 use crate::Error;
-use crate::format::root::{Rank, SeatName};
+use crate::format::root::{Rank, Root, SeatName};
 use crate::format::seat::Seat;
 
 /// While no member could take a deposit.
 const RETRY: Duration = Duration::from_millis(100);
 /// By then one that hangs is known to lag, and another is chosen.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// For a member that has no seat, and has hung since it was last heard.
+const READ_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Deposits {
@@ -31,6 +33,29 @@ pub(super) struct Deposits {
     safe: Cell<Option<Rank>>,
     last: Cell<Option<(MemberId, Rank)>>,
     is_under_way: Cell<bool>,
+}
+
+/// For one that has chosen `root` by seats which it cannot trust. Two that share a host may have gone back together, and then only a
+/// deposit has a greater. One that is out of reach is done without, or a power cut would need every member back.
+pub(super) async fn greater_deposit(
+    pool: &Pool,
+    id: PartitionId,
+    root: &Root,
+    seats: &[impl AsRef<Sighting>],
+) -> Option<Sighting> {
+    if root.has_seats_apart(pool) || can_trust(pool, root, seats) || hooks::sabotaged("C80.heir") {
+        return None;
+    }
+    let read = async |member| {
+        let link = pool.link(member, Lane::Request).await.ok()?;
+        Sighting::read(pool, id, member, &link).await.ok()
+    };
+    let is_unseen = |&member: &MemberId| seats.iter().all(|seat| seat.as_ref().name.member != member);
+    let reads =
+        pool.members().into_iter().filter(is_unseen).map(|member| timeout(READ_PATIENCE, read(member)));
+    let rank = |sighting: &Sighting| sighting.seat.root.map(|root| root.rank);
+    let greatest = join_all(reads).await.into_iter().flatten().flatten().max_by_key(rank)?;
+    (rank(&greatest) > Some(root.rank)).then_some(greatest)
 }
 
 impl Authority {

@@ -12,6 +12,7 @@ use tenure_host::{hooks, sleep};
 use tenure_pool::{Lane, Lease, MemberId, Members, PartitionId, Pool, PoolError};
 use tenure_verbs::Link;
 
+use super::deposits::greater_deposit;
 use crate::Error;
 use crate::format::root::{Root, SeatName};
 use crate::format::seat::{Seat, WORD_BYTES};
@@ -270,14 +271,18 @@ pub(crate) async fn gather<Visited: AsRef<Sighting>>(
 pub(crate) async fn read_root(pool: &Pool, id: PartitionId) -> Result<(Root, Vec<Sighting>), Error> {
     let read =
         async |member| Ok(Sighting::read(pool, id, member, &pool.link(member, Lane::Request).await?).await?);
-    match gather(pool, id, pool.seats(id), read).await {
+    let (root, seats) = match gather(pool, id, pool.seats(id), read).await {
         // C13: the seats may all have yet to move to where the directory wants them.
         Err(failure) if pool.has_roaming_seats(id) => {
             gather(pool, id, pool.members().into_iter().collect(), read).await.or(Err(failure))
         }
         Err(_) if !pool.leaving().is_empty() => gather(pool, id, possible_seats(pool, id), read).await,
         outcome => outcome,
-    }
+    }?;
+    let Some(deposit) = greater_deposit(pool, id, &root, &seats).await else { return Ok((root, seats)) };
+    let mut members = named_by(pool, &[&deposit]);
+    members.extend(Some(deposit.name.member).filter(|member| !members.contains(member)));
+    gather(pool, id, members, read).await
 }
 
 /// Where the partition's seats belong, and where they may still be.
@@ -305,7 +310,15 @@ pub(crate) async fn look_again(
             try_join(Sighting::read(pool, id, member, &link), pool.hear_of_moves(member, &link)).await?;
         (sighting.seat == before.sighting.seat).then(|| before.clone()).ok_or(Error::Deposed)
     };
-    gather(pool, id, held.iter().map(|held| held.sighting.name.member).collect(), look).await
+    let (root, held) =
+        gather(pool, id, held.iter().map(|held| held.sighting.name.member).collect(), look).await?;
+    let Some(deposit) = greater_deposit(pool, id, &root, &held).await else { return Ok((root, held)) };
+    hooks::probe("authority: an heir went by a deposit");
+    let seen = Vec::from_iter(held.iter().map(AsRef::as_ref).chain([&deposit]));
+    // The seats may have forgotten its epoch too. Each attempt raises theirs.
+    let epoch = held.iter().map(|held| held.sighting.seat.promise.bid.epoch).max();
+    let root = choose(pool, &seen).filter(|root| Some(root.rank.epoch) < epoch).ok_or(Error::Deposed)?;
+    Ok((root, held))
 }
 
 pub(crate) fn greatest_epoch(seats: &[Sighting]) -> u32 {

@@ -35,7 +35,7 @@ struct Attempt {
     purpose: Purpose,
     /// S3: it was sent to a run that a root names, so an heir may find it there.
     is_in_doubt: bool,
-    /// The root that ends that run before it. Once this counts, no heir can find the batch (C9).
+    /// The root that ends that run before it. Once this is safe, no heir or salvage can find the batch (C9, C80).
     closed_by: Option<Rank>,
     /// For room, or for memory nodes that keep answering.
     deadline: Instant,
@@ -43,7 +43,7 @@ struct Attempt {
 
 impl Attempt {
     fn settle(&mut self, authority: &Authority) {
-        if self.closed_by.take_if(|&mut rank| authority.counts(rank)).is_some() {
+        if self.closed_by.take_if(|&mut rank| authority.is_safe(rank)).is_some() {
             self.is_in_doubt = false;
         }
     }

@@ -389,10 +389,11 @@ impl Recipe {
             "C12.early" => Recipe::Drill(Drill::LateConfirmation),
             "M4" | "M4.alone" | "M5" => Recipe::Drill(Drill::SlowNodes),
             "C61.late" => Recipe::Drill(Drill::Stalls),
-            "C80" | "C80.unread" | "C81" => Recipe::Drill(Drill::LostZone),
+            "C80" | "C80.heir" | "C80.unread" | "C81" => Recipe::Drill(Drill::LostZone),
             "C82" => Recipe::Drill(Drill::BridgeOverAGap),
             "C83" | "C83.repair" => Recipe::Drill(Drill::RottenSideLog),
             "C84" => Recipe::Drill(Drill::CheckedCut),
+            "C85" => Recipe::Drill(Drill::AbsentZone),
             "C62" | "C64" => Recipe::Stutters,
             _ if ["C61", "C62", "C63", "C65", "C66"].iter().any(|family| rule.starts_with(family)) => {
                 Recipe::Drill(Drill::Bridges)

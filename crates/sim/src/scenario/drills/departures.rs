@@ -19,6 +19,8 @@ const ZONES: [&str; 6] = ["east", "west", "north", "east", "west", "north"];
 
 pub fn apply(setup: &mut Setup) {
     (setup.members, setup.pool.zones) = (ZONES.len(), ZONES.map(str::to_owned).into());
+    // So that every member has a seat.
+    setup.pool.partitions = Some(8);
 }
 
 /// The log has spilled beyond its seats. The power then fails, and one zone does not return.
