@@ -262,6 +262,16 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B920](B920-bridge-rests-on-lost-writes.md) | A bridge was laid over a log that had lost earlier writes |
 | [B931](B931-check-calls-a-cut-damage.md) | `check` called a sound pool damaged |
 | [B932](B932-check-ignores-side-logs.md) | `check` did not count the copies of bridged writes |
+| [B985](B985-upgrade-locks-gateways-out.md) | The upgrade locked out gateways whose user named each command |
+| [B986](B986-migrate-misses-old-nodes.md) | `migrate` raised the level under running old nodes |
+| [B988](B988-old-gateway-under-new-socket.md) | Going back left a systemd machine with no gateway |
+| [B989](B989-migrate-needs-a-removed-node.md) | `migrate` failed while `--pool` listed a removed node |
+| [B990](B990-absent-machine-cannot-be-declared-lost.md) | A machine of several members that stayed away could not be declared lost |
+| [B991, B1045, B1046](B991-repair-by-host-cannot-run-again.md) | `repair` could not be run again by host, and a refused one left an order |
+| [B1120](B1120-machine-from-snapshot-loses-writes.md) | One machine of two came back from a snapshot, and writes were lost |
+| [B1121](B1121-refused-write-returns-after-a-loss.md) | A refused write took effect after one machine of two was lost |
+| [B987](B987-replaced-founders-pass-for-named-zones.md) | Open: a pool with no zone names is taken to have them |
+| [B995](B995-status-misses-the-fleet-after-a-loss.md) | Open: after `accept-loss` on a pool of one, `status` sees no fleet |
 | [B921](B921-message-passes-open-write.md) | A message passed a write that got `UNKNOWN` |
 | [B922](B922-slow-relay-repeats-messages.md) | A slow relay repeated sharded messages |
 | [B923, B924](B923-scans-find-nothing.md) | A scan for one tag, or by a nameless ioredis, found no keys |
