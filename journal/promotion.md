@@ -21,7 +21,10 @@ They lie where `DBSIZE` counts keys one by one. The state's format is unchanged,
 
 A time that is compared with each commit is not enough: a commit's seconds do not rise with its number, so "has the standby passed it?" had no exact answer. The time is now turned into one commit's number, once, and positions are compared with that.
 
-It is kept in a key of its own, with the words that gave it, before the archive is even opened. The first try most often fails on the bucket's credentials. It is never dropped by age: a stale target can only leave writes out, and is printed, whereas a fresh one can let the bad write in.
+It is kept in a key of its own, with the words that gave it, before the archive is even opened. The first try most often fails on the bucket's credentials.
+
+**Wrong guesses,** all found by an attempt to break the fix. That a stale target is harmless, since it only leaves writes out ([B1116](bugs/B1116-refused-promotion-keeps-its-time.md)): the same words are now refused.
+That a commit is about a second ([B1114](bugs/B1114-promotion-drops-an-archivers-break.md)). That the delay could double as a promotion's hold ([B1110](bugs/B1110-promotion-leaves-a-delay.md)).
 
 ## When a planned promotion has everything
 

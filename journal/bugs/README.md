@@ -307,6 +307,14 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B966](B966-standby-leaks-staged-copies.md) | The standby filled its pool with hidden copies |
 | [B970](B970-one-bad-node-stops-the-tools.md) | One bad node stopped every tool |
 | [B1048](B1048-lower-keep-hurries-a-delayed-standby.md) | Lowering `--keep` hurried a delayed standby |
+| [B1110](B1110-promotion-leaves-a-delay.md) | `--promote --until` left a delay |
+| [B1111](B1111-promotion-passes-a-backlog.md) | A planned failover passed an archiver's backlog |
+| [B1112](B1112-flush-ends-a-promotion.md) | A flush ended a promotion |
+| [B1113](B1113-promotion-after-a-clock-step.md) | After a clock was ahead, followers claimed writes that they lacked |
+| [B1114](B1114-promotion-drops-an-archivers-break.md) | `--promote --until` dropped an archiver's break |
+| [B1115](B1115-distant-promotion-never-ends.md) | A distant promotion never took over |
+| [B1116](B1116-refused-promotion-keeps-its-time.md) | A refused promotion fixed the time of later ones |
+| [B1119](B1119-promotion-takes-undated-writes.md) | A promotion kept undated writes |
 | [B520](B520-gathered-replies-have-no-limit.md) | `MGET` over several slots has no limit on memory |
 | [B521](B521-one-address-of-a-name.md) | Only one address of a name was tried |
 | [B522](B522-unusable-memory-node-stays-ready.md) | A memory node that nobody could use stayed ready |

@@ -200,7 +200,7 @@ fn carry_slowly(mut near: TcpStream, node: SocketAddr, trap: &Trap) -> io::Resul
 }
 
 /// A standby's writer is paused as it sends `word`, for a round that saves a key. `promote` runs, and then an application.
-fn promote_during_a_round(word: &'static [u8], promote: impl FnOnce(&Cluster, &Cluster)) {
+fn promote_during_a_round(word: &'static [u8], delay: &str, promote: impl FnOnce(&Cluster, &Cluster)) {
     let (source, trap, (sender, sprung)) = (Cluster::behind_a_gateway(1), Trap::default(), channel());
     let own_trap = trap.clone();
     let standby = behind(move |relay, node| {
@@ -211,7 +211,7 @@ fn promote_during_a_round(word: &'static [u8], promote: impl FnOnce(&Cluster, &C
     });
     let _archiver = source.archiver(&[]);
     source.await_cover(0);
-    let mut writer = standby.follow(&source, &[]);
+    let mut writer = standby.follow(&source, &["--delay", delay]);
     standby.await_standby(0);
     *trap.lock().unwrap() = Some((word, sender));
     source.connect().insist("SET trip saved");
@@ -229,7 +229,7 @@ fn promote_during_a_round(word: &'static [u8], promote: impl FnOnce(&Cluster, &C
 #[test]
 fn a_standbys_writer_changes_nothing_after_a_promotion_whether_or_not_it_had_its_version() {
     for word in [b"fence", b"saved"] {
-        promote_during_a_round(word, |_, standby| {
+        promote_during_a_round(word, "0s", |_, standby| {
             assert_ends(&standby.run(&["standby", "--promote"]), 0, "Promoted")
         });
     }
@@ -238,10 +238,19 @@ fn a_standbys_writer_changes_nothing_after_a_promotion_whether_or_not_it_had_its
 /// H18.
 #[test]
 fn a_round_that_was_begun_is_finished_by_the_next_writer_whatever_its_delay() {
-    promote_during_a_round(b"saved", |source, standby| {
+    promote_during_a_round(b"saved", "0s", |source, standby| {
         let _delayed = standby.follow(source, &["--delay", "1h"]);
         until("the round", || standby.connect().insist("GET trip").as_text().map(drop));
         assert_ends(&standby.run(&["standby", "--promote"]), 0, "Promoted");
+        assert_eq!(standby.connect().insist("GET trip").as_text(), Some("saved"));
+    });
+}
+
+/// H18.
+#[test]
+fn a_delayed_standby_is_promoted_as_it_is_once_its_round_is_finished() {
+    promote_during_a_round(b"saved", "1s", |source, standby| {
+        assert_ends(&standby.try_to_follow(source, &["--promote"]), 0, "as it is");
         assert_eq!(standby.connect().insist("GET trip").as_text(), Some("saved"));
     });
 }

@@ -393,12 +393,17 @@ fn a_promotion_takes_nothing_that_has_become_due_since_its_target_was_fixed() {
     source.await_cover(quiet_second() + DELAY + 2);
 
     assert_ends(&stopped.try_to_follow(&source, &["--promote"]), 0, "as it is");
-    assert_ends(&empty.try_to_follow(&source, &["--promote", "--delay", &delay]), 0, "An earlier try");
+    let again = empty.try_to_follow(&source, &["--promote", "--delay", &delay]);
+    assert_ends(&again, 1, "at an earlier try");
+    let said = String::from_utf8(again.stderr).unwrap();
+    let time = said.split("--until ").nth(1).unwrap().split(' ').next().unwrap();
+    assert_ends(&empty.try_to_follow(&source, &["--promote", "--until", time]), 0, "Promoted");
     assert_eq!([fare(&stopped), fare(&empty)], [(); 2].map(|()| Some("good".into())));
 
     assert_ends(&empty.run(&["standby", "--demote"]), 0, "");
-    let follower = empty.follow(&source, &["--overwrite", "--delay", "0s"]);
+    let follower = empty.follow(&source, &["--overwrite"]);
     empty.await_standby(quiet_second());
+    assert!(!empty.status(&[]).contains("its delay"));
     drop((follower, archiver));
     let promote = |flags: &[&str]| empty.try_to_follow(&source, &[&["--promote", "--until"], flags].concat());
     assert_ends(&promote(&["now"]), 1, "the standby is not promoted");
@@ -406,6 +411,26 @@ fn a_promotion_takes_nothing_that_has_become_due_since_its_target_was_fixed() {
     assert_eq!(fare(&empty).unwrap(), "bad");
     assert_ends(&promote(&[&good.to_string(), "--overwrite"]), 0, "Promoted");
     assert_eq!(fare(&empty).unwrap(), "good");
+}
+
+/// H46. One commit has all of an archiver's break.
+#[test]
+fn a_promotion_takes_the_part_of_a_commit_that_is_before_its_time() {
+    let (source, empty) = (Cluster::behind_a_gateway(2), Cluster::behind_a_gateway(2));
+    let (mut client, archiver) = (source.connect(), source.archiver(&[]));
+    let keys = ["large:hash", "large:list", "large:stream"].map(String::from);
+    change_large(&mut client, 0);
+    source.await_cover(0);
+    source.await_cover(quiet_second());
+    drop(archiver);
+    change_large(&mut client, 1);
+    sleep(Duration::from_secs(4));
+    let (good, second) = (dumps(&mut client, &keys), quiet_second());
+    change_large(&mut client, 2);
+    let _archiver = source.archiver(&[]);
+    source.await_cover(quiet_second());
+    assert_ends(&empty.try_to_follow(&source, &["--promote", "--until", &second.to_string()]), 0, "Promoted");
+    assert!(dumps(&mut empty.connect(), &keys) == good);
 }
 
 /// H48.

@@ -22,7 +22,8 @@ use crate::log_page::slots_of;
 use crate::parts;
 use crate::replay::copy::Copy;
 use crate::replay::{
-    Mirror, POLL_PERIOD, PageChanges, Stop, advance, await_first_copy, before_gaps, has_pages, outlasting,
+    Mirror, POLL_PERIOD, PageChanges, Present, Stop, advance, await_first_copy, before_gaps, has_pages,
+    outlasting, whole_before,
 };
 use crate::rewind::newest_for;
 use crate::selection::{Selection, parse_database};
@@ -75,6 +76,8 @@ struct Printer<'a> {
     stop: Stop,
     /// The last that has been printed.
     last: Commit,
+    /// As this run began.
+    newest: Commit,
     mirror: Option<Mirror>,
 }
 
@@ -88,6 +91,7 @@ pub fn run(args: Args) -> Result<()> {
     let (since, until) = (time(&args.since, now)?, time(&args.until, now.next())?);
     ensure!(since.zip(until).is_none_or(|(since, until)| since <= until), "--until is before --since");
     let archive = &Archive::open(&args.from)?;
+    let present = (args.until.as_deref() == Some("now")).then(|| Present::at(archive, now)).transpose()?;
     let chosen = [&[args.db.map_or(u8::MAX, Database::number)], args.pattern.as_encoded_bytes()].concat();
     let feed = Feed { archive: archive.id(), selection: checksum(&chosen) };
     let (file, saved) = args.cursor_file.map(|path| CursorFile::open(&path, feed)).transpose()?.unzip();
@@ -126,13 +130,14 @@ pub fn run(args: Args) -> Result<()> {
         file,
         stop,
         last: Commit::default(),
+        newest: archive.newest()?.unwrap_or_default(),
         mirror,
     };
     let follower = match last {
         Some(last) => printer.begin(last, cursor.is_copy_due)?,
         None => printer.begin_afresh()?,
     };
-    printer.follow(follower, until)
+    printer.follow(follower, until, present)
 }
 
 fn commit_to_copy(archive: &Archive, stop: &Stop) -> Result<Commit> {
@@ -167,8 +172,8 @@ impl<'a> Printer<'a> {
         if let Some(file) = self.file.as_mut().filter(|file| !file.exists()) {
             // H17: going on from a cursor with no copy would skip those lines.
             if !is_copy_due && !lacking.is_empty() {
-                self.output
-                    .confirm(&Line::Cursor { cursor: first.text(), time: self.last.coverage.until })?;
+                let time = whole_before(&self.last, &self.newest);
+                self.output.confirm(&Line::Cursor { cursor: first.text(), time })?;
             }
             file.save(first)?;
         }
@@ -204,10 +209,19 @@ impl<'a> Printer<'a> {
         Ok(())
     }
 
-    fn follow(&mut self, mut follower: Follower<'a>, until: Option<Second>) -> Result<()> {
+    fn follow(
+        &mut self,
+        mut follower: Follower<'a>,
+        until: Option<Second>,
+        mut present: Option<Present>,
+    ) -> Result<()> {
+        let mut is_done = |printer: &Self| match &mut present {
+            Some(present) => present.is_reached(&printer.last),
+            None => until.is_some_and(|until| printer.time() >= until),
+        };
         let (mut confirmed_at, mut is_confirmed) = (Instant::now(), false);
         let (mut heard_at, mut warnings) = (Instant::now(), Warnings::default());
-        while !self.stop.is_asked() && until.is_none_or(|until| self.last.coverage.until < until) {
+        while !self.stop.is_asked() && !is_done(self) {
             let next = advance(&mut follower, &mut warnings)?;
             // Before a gap too, so that the run which passes it repeats nothing else.
             let is_due = !matches!(&next, Next::Step(step) if step.gaps.is_empty());
@@ -233,15 +247,20 @@ impl<'a> Printer<'a> {
             (heard_at, is_confirmed) = (Instant::now(), false);
         }
         self.confirm()?;
-        match until.filter(|&until| self.last.coverage.until < until) {
+        match until.filter(|_| !is_done(self)) {
             Some(until) => bail!("stopped before all was printed up to {until}"),
             None => Ok(()),
         }
     }
 
+    /// All that was answered before it has been printed, but for gaps.
+    fn time(&self) -> Second {
+        whole_before(&self.last, &self.newest)
+    }
+
     fn confirm(&mut self) -> Result<()> {
         let cursor = Cursor { feed: self.feed, commit: self.last.number, is_copy_due: false };
-        let line = Line::Cursor { cursor: cursor.text(), time: self.last.coverage.until };
+        let line = Line::Cursor { cursor: cursor.text(), time: self.time() };
         match &mut self.file {
             Some(file) => self.output.confirm(&line).and_then(|()| file.save(cursor)),
             None => self.output.line(&line).and_then(|()| self.output.flush()),

@@ -3,6 +3,7 @@
 pub(crate) mod copy;
 mod mirror;
 mod page_file;
+mod present;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,9 +12,10 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use tenure_archive::{Archive, Commit, Follower, Next, StoreFailure};
+use tenure_archive::{Archive, Commit, Follower, Next, Second, StoreFailure};
 
 pub(crate) use self::mirror::{Large, Mirror, PageChanges, has_pages};
+pub(crate) use self::present::Present;
 use crate::warnings::Warnings;
 
 pub(crate) const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -50,6 +52,13 @@ pub(crate) fn await_first_copy(archive: &Archive, stop: &Stop) -> Result<Commit>
         }
         sleep(5 * POLL_PERIOD);
     }
+}
+
+/// `last` has every write that was answered before this second. H33: `newest` may have withdrawn some that it covers.
+pub(crate) fn whole_before(last: &Commit, newest: &Commit) -> Second {
+    let second = last.coverage.last().unwrap_or_default();
+    let span = newest.coverage.spans().into_iter().rfind(|span| *span.start() <= second);
+    span.filter(|_| newest.number > last.number).map_or(second, |span| second.min(*span.end()))
 }
 
 /// H48: a copy begins where no partition is in a gap, since that gap may never end. It is `wanted` if no such commit is kept.

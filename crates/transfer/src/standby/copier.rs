@@ -12,7 +12,7 @@ use tenure_commands::Database;
 use tenure_resp::{SLOT_COUNT, key_slot};
 use tracing::{info, warn};
 
-use super::goal::{Goal, SILENCE, second_of};
+use super::goal::{Ending, Goal, SILENCE, second_of};
 use super::requests::Writer;
 use super::round::{ENTRY_BYTES, ROUND_BYTES, Round, Slot};
 use super::state::{Position, Term};
@@ -25,7 +25,8 @@ use crate::pace::Pace;
 use crate::record::is_data;
 use crate::replay::copy::Copy;
 use crate::replay::{
-    Mirror, POLL_PERIOD, PageChanges, Stop, advance, await_first_copy, before_gaps, has_pages,
+    Mirror, POLL_PERIOD, PageChanges, Present, Stop, advance, await_first_copy, before_gaps, has_pages,
+    whole_before,
 };
 use crate::spill;
 use crate::warnings::Warnings;
@@ -89,16 +90,15 @@ impl<'a> Copier<'a> {
         }
     }
 
-    /// Returns when it is told to stop. A promotion also returns when it has taken all that it can, and says whether that is
-    /// all that it wanted.
-    pub fn run(&mut self) -> Result<bool> {
+    /// Returns when it is told to stop. A promotion also returns when it has taken all that it can.
+    pub fn run(&mut self) -> Result<Ending> {
         let (state, mut warnings) = (self.term.state(), Warnings::default());
-        if let Some(Goal::Commit(commit)) = self.goal
+        if let Some(Goal::Commit(commit, None)) = self.goal
             && state.is_whole()
             && state.done == Some(Position { commit, batches: 0 })
         {
             // The archive need not keep it.
-            return Ok(true);
+            return Ok(Ending::Reached);
         }
         let kept = state.done.map(|done| self.archive.kept_commit(done.commit)).transpose()?;
         let mut follower = match kept.flatten().zip(state.done) {
@@ -149,7 +149,45 @@ impl<'a> Copier<'a> {
         if self.end() >= self.unsure_until {
             self.write(self.end(), &[])?;
         }
-        Ok(has_reached_goal)
+        match self.goal {
+            _ if !has_reached_goal || self.stop.is_asked() => Ok(Ending::Short),
+            Some(Goal::Commit(_, Some(second))) => {
+                self.take_rest_before(follower, second).map(|()| Ending::Cut(second))
+            }
+            _ => Ok(Ending::Reached),
+        }
+    }
+
+    /// H46: each partition's batches rise in their seconds, so those before a covered one leave a state that it once had.
+    fn take_rest_before(&mut self, mut follower: Follower<'_>, second: Second) -> Result<()> {
+        let until = self.term.state().until;
+        let in_gap = || {
+            format!(
+                "a gap of the archive was still being copied at {second}; give --until {until}, or a later time"
+            )
+        };
+        ensure!(self.lacking.is_empty(), in_gap());
+        // If this is interrupted, the next writer copies them as of the stored position.
+        self.term.save(|state| state.uncopied = (0..self.archive.partitions()).collect())?;
+        loop {
+            let Next::Step(step) = follower.advance()? else {
+                bail!("the archive no longer reaches {second}")
+            };
+            ensure!(step.gaps.iter().all(|&(_, after)| after >= second), in_gap());
+            for batch in step.batches.into_iter().filter(|batch| batch.is_based && batch.second < second) {
+                let mut values = batch.keys.iter().filter_map(|(_, stored)| stored.as_ref());
+                if self.mirror.is_none() && (!batch.pages.is_empty() || values.any(has_pages)) {
+                    self.mirror = Some(Mirror::load(self.archive, &self.last, self.clients.len() as u16)?);
+                }
+                if self.round.is_too_full_for(&batch) {
+                    self.end_round()?;
+                }
+                self.round.add_batch(batch);
+            }
+            if step.commit.coverage.until >= second {
+                return self.end_round();
+            }
+        }
     }
 
     fn can_leap(&self) -> Result<bool> {
@@ -180,7 +218,7 @@ impl<'a> Copier<'a> {
         let newest =
             if has_expired { self.await_due_copy()? } else { await_first_copy(self.archive, self.stop)? };
         let number = match (self.goal, self.latest_due()?) {
-            (Some(Goal::Commit(number)), _) => number.min(newest.number),
+            (Some(Goal::Commit(number, _)), _) => number.min(newest.number),
             (_, Some(wanted)) => {
                 let spans = newest.coverage.spans();
                 let before =
@@ -200,26 +238,38 @@ impl<'a> Copier<'a> {
         let last = before_gaps(self.archive, &newest, last)?;
         let (done, partitions) = (Position { commit: last.number, batches: 0 }, 0..self.archive.partitions());
         self.term.save(|state| {
-            (state.done, state.intended, state.until) = (Some(done), done, last.coverage.until);
+            (state.done, state.intended, state.until) = (Some(done), done, whole_before(&last, &newest));
             state.uncopied = partitions.collect();
         })?;
         self.resume(last, done, done)
     }
 
-    /// H19: the newest commit, once the oldest second that is kept is as old as the delay. Until then the standby stays as it is.
+    /// The newest commit, once a copy would neither hurry the standby (H19) nor take it back. Until then it stays as it is.
     fn await_due_copy(&mut self) -> Result<Commit> {
-        let mut warnings = Warnings::default();
+        let (mut warnings, mut present) = (Warnings::default(), Present::at(self.archive, Second(0))?);
         loop {
             let newest = await_first_copy(self.archive, self.stop)?;
             let oldest = *newest.coverage.spans()[0].start();
-            if self.latest_due()?.is_none_or(|latest| latest >= oldest) {
+            // H37: if it was not pruned, its commits are void, and the archiver is reading their batches again.
+            let has_caught_up =
+                self.goal.is_some() || oldest > self.term.state().until || present.is_reached(&newest);
+            if self.latest_due()?.is_some_and(|latest| latest < oldest) {
+                check_delay(self.term.state().delay_seconds, &newest)?;
+                warnings.give(&anyhow!(
+                    "the archive now begins at {oldest}, which is within the standby's delay"
+                ));
+            } else if has_caught_up {
                 return Ok(newest);
+            } else {
+                warnings.give(&anyhow!(
+                    "the archive has given up commits that the standby has, and has yet to catch up"
+                ));
             }
-            check_delay(self.term.state().delay_seconds, &newest)?;
             self.term.check()?;
-            ensure!(!self.stop.is_asked(), "stopped while the archive had no time that its delay allows");
-            warnings
-                .give(&anyhow!("the archive now begins at {oldest}, which is within the standby's delay"));
+            ensure!(
+                !self.stop.is_asked(),
+                "stopped while the archive had no time that the standby can be copied at"
+            );
             sleep(10 * POLL_PERIOD);
         }
     }
@@ -236,7 +286,7 @@ impl<'a> Copier<'a> {
 
     fn take(&mut self, Step { commit, batches, gaps, whole_again }: Step, has_more: bool) -> Result<()> {
         ensure!(
-            !matches!(self.goal, Some(Goal::Commit(last)) if commit.number > last),
+            !matches!(self.goal, Some(Goal::Commit(last, _)) if commit.number > last),
             "the archive has given up the commit at which the promotion was to end; run it again"
         );
         let mut values =
@@ -280,22 +330,26 @@ impl<'a> Copier<'a> {
         if end <= self.done {
             return Ok(());
         }
-        let round = std::mem::take(&mut self.round);
-        if !round.slots.is_empty() || round.catalog.is_some() {
+        if !self.round.slots.is_empty() || self.round.catalog.is_some() {
             self.term.save(|state| state.intended = end)?;
-            self.write_round(&round)?;
         }
-        if let Some(mirror) = &mut self.mirror {
-            let catalog = round.catalog.map(|stored| (Database::catalog_key(), stored));
-            let keys = round.slots.values().flat_map(|slot| &slot.keys);
-            mirror.absorb(keys.chain(catalog.iter().map(|(key, stored)| (key, stored))), &round.pages)?;
-        }
+        self.end_round()?;
         self.done = end;
         self.term.save(|state| {
-            (state.done, state.intended, state.until) = (Some(end), end, self.last.coverage.until);
+            (state.done, state.intended, state.until) =
+                (Some(end), end, whole_before(&self.last, &self.newest));
             state.uncopied =
                 BTreeSet::from_iter(state.uncopied.iter().chain(to_copy).copied()).into_iter().collect();
         })
+    }
+
+    fn end_round(&mut self) -> Result<()> {
+        let round = std::mem::take(&mut self.round);
+        self.write_round(&round)?;
+        let Some(mirror) = &mut self.mirror else { return Ok(()) };
+        let catalog = round.catalog.map(|stored| (Database::catalog_key(), stored));
+        let keys = round.slots.values().flat_map(|slot| &slot.keys);
+        mirror.absorb(keys.chain(catalog.iter().map(|(key, stored)| (key, stored))), &round.pages)
     }
 
     fn write_round(&mut self, round: &Round) -> Result<()> {

@@ -64,6 +64,11 @@ pub(super) fn write_promotion(cluster: &Cluster, promoted: &State) -> Result<()>
     )
 }
 
+/// False after a promotion by 0.5.0.
+pub(super) fn has_promotion(cluster: &mut Cluster) -> Result<bool> {
+    Ok(first_of(cluster, &promotion_keys())?.is_some())
+}
+
 /// Leaves the standby of no archive, with its delay. The marks go last, so it is promoted until all is done.
 pub(super) fn demote(cluster: &Cluster, promoted: &State) -> Result<()> {
     // An earlier release made none.

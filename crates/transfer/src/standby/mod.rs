@@ -14,20 +14,20 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tenure_archive::{Archive, Second};
 use tenure_resp::Value;
 use tracing::{info, warn};
 
 use self::copier::{Copier, check_delay};
-use self::goal::{Goal, Limit, Present, SILENCE, Target};
-use self::state::{Displaced, State, Term};
+use self::goal::{Ending, Goal, Limit, SILENCE, Target};
+use self::state::{Displaced, State, Term, ask_for_way, must_give_way};
 pub use self::state::{Summary, state_key};
 use crate::cluster::Cluster;
 use crate::follow::lock;
 use crate::monitoring;
 use crate::options::Options;
-use crate::replay::{POLL_PERIOD, Stop, outlasting};
+use crate::replay::{POLL_PERIOD, Present, Stop, outlasting};
 use crate::warnings::Warnings;
 
 const LOSS_PERIOD: Duration = Duration::from_secs(5);
@@ -121,6 +121,9 @@ pub fn run(args: Args) -> Result<()> {
             false => outlasting(&standby.stop.clone(), || standby.serve_a_term()),
         };
         match outcome {
+            Err(error) if error.is::<Displaced>() && standby.is_urgent() => {
+                ask_for_way(&mut standby.cluster)?
+            }
             Err(error) if error.is::<Displaced>() => info!("{Displaced}"),
             outcome => return outcome,
         }
@@ -161,9 +164,13 @@ impl Standby {
         lock(&self.status).is_active = true;
         let outcome = thread::scope(|scope| {
             let ((_running, ended), term, status) = (channel::<()>(), &term, &self.status);
+            let mut onlooker = Some(self.cluster.clone()).filter(|_| !self.args.promote);
             scope.spawn(move || {
                 let mut warnings = Warnings::default();
                 while ended.recv_timeout(BEAT_PERIOD) == Err(RecvTimeoutError::Timeout) {
+                    if onlooker.as_mut().is_some_and(|cluster| must_give_way(cluster).unwrap_or(false)) {
+                        return term.fail(anyhow!(Displaced));
+                    }
                     match term.save(|state| lock(status).state = Some(state.clone())) {
                         Err(error) if error.is::<Displaced>() => return term.fail(error),
                         outcome => outcome.unwrap_or_else(|error| warnings.give(&error)),
@@ -172,18 +179,14 @@ impl Standby {
             });
             let client = &mut term.client(&self.cluster);
             term.fence_others(client)?;
-            let Some(archive) = &self.archive else { return Ok(true) };
+            let Some(archive) = &self.archive else { return Ok(Ending::Reached) };
             marks::write_spares(client, &term.state())?;
             info!(delay = %humantime::format_duration(delay), "following {archive}");
             Copier::new(archive, term, &self.cluster, &self.args.options, &self.stop, goal).run()
         });
         lock(&self.status).is_active = false;
-        let has_reached_goal = outcome?;
-        if self.args.promote {
-            self.promote(&term, has_reached_goal)
-        } else {
-            term.save(|state| state.writer = 0)
-        }
+        let ending = outcome?;
+        if self.args.promote { self.promote(&term, ending) } else { term.save(|state| state.writer = 0) }
     }
 
     /// The stored state, once no writer has changed it for a while. A promotion does not wait, nor does an overwrite.
@@ -202,7 +205,7 @@ impl Standby {
             }
             let is_free =
                 last.as_ref().is_none_or(|state| state.writer == 0) || heard_at.elapsed() >= PATIENCE;
-            if is_free || self.args.promote || self.is_to_overwrite() || self.stop.is_asked() {
+            if self.is_urgent() || self.stop.is_asked() || is_free && !must_give_way(&mut self.cluster)? {
                 return Ok(last);
             } else if !std::mem::replace(&mut has_waited, true) {
                 info!("another process writes the standby; this one goes on when that falls silent");
@@ -211,12 +214,19 @@ impl Standby {
         }
     }
 
+    fn is_urgent(&self) -> bool {
+        self.args.promote || self.is_to_overwrite()
+    }
+
     fn is_to_overwrite(&self) -> bool {
         self.args.overwrite && self.first_seen.is_some()
     }
 
     /// H45: all that is left is to say so. It is no error for a promotion that asks for nothing else.
-    fn meet_promotion(&self, promoted: &State) -> Result<()> {
+    fn meet_promotion(&mut self, promoted: &State) -> Result<()> {
+        if self.args.promote || !marks::has_promotion(&mut self.cluster)? {
+            marks::write_promotion(&self.cluster, promoted)?;
+        }
         let is_alike = self.archive.as_ref().is_none_or(|archive| archive.id() == promoted.archive)
             && !matches!(self.target, Target::Before(second) if second < promoted.until);
         ensure!(
@@ -225,7 +235,6 @@ impl Standby {
              that it has taken since, stop its writers and run `tenure standby --demote`",
             promoted.until
         );
-        marks::write_promotion(&self.cluster, promoted)?;
         eprintln!("It had been promoted already, with every write before {}", promoted.until);
         Ok(())
     }
@@ -290,29 +299,29 @@ impl Standby {
                 state.until
             }
             Target::Unnamed | Target::Everything => {
-                let present = self.present.map_or_else(|| Present::now(archive, &mut self.cluster), Ok)?;
+                let now = || Present::at(archive, goal::second_of(&mut self.cluster)?);
+                let present = self.present.map_or_else(now, Ok)?;
                 return Ok(Some(Goal::Present(*self.present.insert(present))));
             }
         };
         let find = || Limit::find(archive, second, self.args.until.is_some(), &self.stop);
         let goal = self.limit.insert(self.limit.map_or_else(find, Ok)?).goal_for(state)?;
         if state.done.is_none() {
-            // If this is interrupted, neither a writer nor a try that names no time may hurry past it.
-            let age = goal::second_of(&mut self.cluster)?.less(second.0.into());
-            (state.delay_seconds, state.until) = (state.delay_seconds.max(age.0.max(1).into()), second);
+            // For another try, if this one ends before it has a position.
+            state.until = second;
         }
         Ok(Some(goal))
     }
 
-    fn promote(&mut self, term: &Term, has_reached_goal: bool) -> Result<()> {
+    fn promote(&mut self, term: &Term, ending: Ending) -> Result<()> {
         ensure!(!self.stop.is_asked(), "stopped before the standby was promoted");
         let State { until, uncopied, .. } = term.state();
         ensure!(
-            term.state().is_whole(),
+            term.state().is_whole() || matches!(ending, Ending::Cut(_)),
             "the archive has no copy yet of {} partitions; the standby is not promoted",
             uncopied.len()
         );
-        if !has_reached_goal {
+        if ending == Ending::Short {
             let ended = format!("the archive ends at {until}, and has had nothing new for {SILENCE:?}");
             ensure!(
                 self.args.until.is_none(),
@@ -320,9 +329,15 @@ impl Standby {
             );
             warn!("{ended}; any later writes are left out");
         }
-        let until = if let Target::Before(second) = self.target { until.min(second) } else { until };
+        let until = match (ending, self.target) {
+            (Ending::Cut(second), _) => second,
+            (_, Target::Before(second)) => until.min(second),
+            _ => until,
+        };
         self.cluster.confirm()?;
-        term.save(|state| (state.is_promoted, state.writer, state.until) = (true, 0, until))?;
+        term.save(|state| {
+            (state.is_promoted, state.writer, state.until, state.uncopied) = (true, 0, until, Vec::new())
+        })?;
         marks::write_promotion(&self.cluster, &term.state())?;
         eprintln!(
             "Promoted, with every write that was answered before {until}. Point the applications at it."

@@ -24,12 +24,31 @@ use crate::writing::{Bar, Runs, write};
 const FORMAT: u8 = 1;
 /// A change of the catalog has no version, so it is refused once it is this old (S86).
 const CATALOG_TIME: Duration = Duration::from_secs(3);
+const WAY_TIME: Duration = Duration::from_secs(15);
 /// Over its delay. A running standby is about three seconds behind.
 const WORRYING_LAG_SECONDS: u64 = 30;
 
 /// It has the catalog's slot, where `DBSIZE` leaves the cluster's own keys out.
 pub fn state_key() -> Bytes {
     StandbyKey::State.with_tag(Database::COUNT)
+}
+
+/// While it exists, writers that only follow stand aside. It only spares a slower process from losing every turn.
+fn way_key() -> Bytes {
+    Database::own_key(Database::COUNT.into(), "give-way")
+}
+
+/// It expires, in case this process dies.
+pub(super) fn ask_for_way(cluster: &mut Cluster) -> Result<()> {
+    let (key, deadline_ms) = (way_key(), (time_of(cluster)? + WAY_TIME.as_millis() as i64).to_string());
+    write(cluster, &[&key], Runs::AtLeastOnce, |_, _| {
+        vec![b"TENURE.LOAD", &key, b"0", deadline_ms.as_bytes(), b""]
+    })
+    .map(drop)
+}
+
+pub(super) fn must_give_way(cluster: &mut Cluster) -> Result<bool> {
+    Ok(read_keys(cluster, &[way_key()])?[0].is_some())
 }
 
 /// It is never stored, and only has a version.
