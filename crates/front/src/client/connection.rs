@@ -289,6 +289,7 @@ impl Connection {
     pub fn has_untaken_input(&self) -> bool {
         self.parked_bytes() > 0
             || self.input.borrow().bytes() > 0
+            || self.backlog.dropped.get() > Some(0)
             || !self.takes_requests() && self.is_readable()
     }
 

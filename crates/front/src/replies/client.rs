@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tenure_host::hooks;
 use tenure_resp::Reply;
 
+use crate::client::backlog::REQUEST_DROPPED;
 use crate::client::{Connection, Encoded, Ticket};
 use crate::state::Front;
 
@@ -17,8 +18,6 @@ const SMALL_BYTES: usize = 4 << 10;
 const REPLY_DROPPED: Bytes = Bytes::from_static(
     b"-UNKNOWN client buffers are full, so the reply was dropped; the request may have been applied\r\n",
 );
-const REQUESTS_DROPPED: Bytes =
-    Bytes::from_static(b"-ERR client buffers are full; this request and all after it were dropped\r\n");
 
 /// Gives the reply that `ticket` reserved a place for.
 #[inline]
@@ -117,15 +116,20 @@ fn shed(front: &Front) {
     connections.iter().take_while(is_full).filter(|it| !it.is_closed()).for_each(|it| close(it));
 }
 
-/// Drops the connection's long replies, and ends it if many of its requests have yet to be taken.
+/// Drops the connection's long replies, and its requests too if many bytes of those have yet to be taken.
 fn relieve(front: &Front, connection: &Rc<Connection>) {
     let clients = &front.clients;
     connection.output.borrow_mut().drop_long_replies(&REPLY_DROPPED);
-    if connection.input.borrow().bytes() >= HOARD_BYTES {
+    if connection.input.borrow().bytes() >= HOARD_BYTES && connection.input.borrow().has_read_ahead() {
+        tracing::warn!(client = %connection.address, "dropping a connection's requests: client buffers are full");
+        front.counters.shed_connections.add();
+        connection.drop_requests();
+        clients.want_visit(connection);
+    } else if connection.input.borrow().bytes() >= HOARD_BYTES {
         tracing::warn!(client = %connection.address, "ending a connection: client buffers are full");
         front.counters.shed_connections.add();
         let ticket = connection.reserve(0, false);
-        connection.output.borrow_mut().fill(ticket, Encoded::Whole(REQUESTS_DROPPED));
+        connection.output.borrow_mut().fill(ticket, Encoded::Whole(REQUEST_DROPPED));
         clients.end(connection);
     }
     let bytes = connection.buffered_bytes();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tenure_host::hooks;
 
-use crate::client::backlog::STUCK_READ_AHEAD_BYTES;
+use crate::client::backlog::{REQUEST_DROPPED, STUCK_READ_AHEAD_BYTES};
 use crate::client::{Connection, Timer};
 use crate::replies;
 use crate::state::Front;
@@ -15,6 +15,8 @@ const CHECK: Duration = Duration::from_millis(250);
 const STUCK_CHECKS: u32 = 12;
 /// Two of these are well under the silence after which a hang-up is searched for.
 const STALL: Duration = Duration::from_millis(50);
+/// For the end of the burst whose requests are dropped.
+const DROPPING: Duration = Duration::from_secs(5);
 const TOO_LONG: &str = "ERR a pipeline is limited to 128 MiB while its replies are not read; \
                         this request and all after it were dropped";
 
@@ -46,6 +48,24 @@ pub(super) fn is_stalled(connection: &Connection) -> bool {
     connection.backlog.stalled_at.get() == Some(output.first_awaited())
         && output.awaits_answers()
         && !hooks::sabotaged("S301")
+}
+
+/// S300: each request that is dropped gets its error, since redis-py would send a whole pipeline again after a close within it.
+#[cold]
+pub(super) fn answer_dropped(front: &Front, connection: &Rc<Connection>) {
+    connection.drop_requests();
+    let dropped = &connection.backlog.dropped;
+    while let Some(count @ 1..) = dropped.get().filter(|_| connection.takes_requests()) {
+        dropped.set(Some(count - 1));
+        replies::answer_now(front, connection, REQUEST_DROPPED);
+    }
+    if dropped.get() != Some(0) {
+        connection.paused.set(true);
+    } else if connection.input.borrow().has_ended() {
+        front.clients.end(connection);
+    } else {
+        connection.retire_within(DROPPING);
+    }
 }
 
 /// A slow reader only has to wait. One that reads nothing may itself be waiting, for its pipeline to be taken.

@@ -131,7 +131,17 @@ fn take_requests(front: &Rc<Front>, connection: &Rc<Connection>, time_slice: &Ti
     }
     let mut taken = 0;
     loop {
-        if !connection.takes_requests() {
+        if connection.backlog.dropped.get().is_some() && !connection.is_ending() {
+            backlog::answer_dropped(front, connection);
+            pacing::end_request(connection);
+            let may_read = connection.takes_requests() && !connection.pacing.awaits_pass.get();
+            if may_read && !connection.input.borrow().has_ended() || should_read_ahead(front, connection) {
+                await_bytes(front, connection);
+            } else {
+                connection.paused.set(true);
+            }
+            return taken;
+        } else if !connection.takes_requests() {
             connection.paused.set(true);
             if connection.is_readable() || connection.input.borrow().bytes() > 0 {
                 connection.lateness.note_follower();
