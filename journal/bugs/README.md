@@ -38,6 +38,9 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B1022](B1022-loaded-database-refuses-writes.md) | Loading a numbered database over a distant pool can get `TRYAGAIN` | Traced by the code |
 | [B1024](B1024-largest-field-is-refused.md) | A hash's field holds up to 12 bytes less than 4 MiB | Traced by the code |
 | [B1027](B1027-blocked-group-name-stops-front.md) | A blocking `XREADGROUP` of thousands of streams, with a group's name of megabytes, stops its node for seconds | Traced by the code |
+| [B1131](B1131-readers-refuse-a-half-close.md) | A half-closed write is refused for commands that write none of its keys | In the manual |
+| [B1132](B1132-upgrade-refuses-half-closes.md) | Beside 0.5.0, scans get half-closed writes refused | Until the upgrade has ended |
+| [B1133](B1133-half-closes-narrow-the-door.md) | After three half-closed clients, an idle node cuts the next ones short | Designed, not built |
 
 ## Partly fixed
 
@@ -367,6 +370,9 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B1001](B1001-open-write-bars-healthy-keys.md) | After one `UNKNOWN`, commands over several healthy slots were refused |
 | [B1122](B1122-abandoned-watch-stands-in-a-database.md) | In a numbered database, an abandoned watch still stood in for another |
 | [B1123](B1123-message-passes-unknown-deletion.md) | A message passed a `DEL` of several slots that got `UNKNOWN` |
+| [B1130](B1130-own-keys-refuse-a-half-close.md) | A half-closed pipeline was refused for its own writes |
+| [B1134](B1134-writes-run-behind-a-refusal.md) | The manual said that all writes behind a refused one are refused |
+| [B1135](B1135-full-buffers-make-redis-py-resend.md) | Full buffers still made redis-py apply a pipeline's writes twice |
 
 ## What the fixes still lack
 

@@ -12,7 +12,7 @@ use tenure_resp::SLOT_COUNT;
 use crate::wire::Malformed;
 use crate::{Layout, Node, NodeId, PartitionId, Placement, Route, Routes};
 
-/// S293: how long a node tries to confirm the time for a gateway. A front that checks its clock believes no later answer.
+/// S293: how long a node tries to confirm the time for a gateway, and a front waits for that.
 pub const CLOCK_PATIENCE: Duration = Duration::from_millis(100);
 
 /// From the gateway. It sends no other until this one has been answered.
