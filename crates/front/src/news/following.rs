@@ -88,7 +88,8 @@ fn sharded_channels(front: &Front, connection: &Connection) -> Vec<Bytes> {
 }
 
 /// Some libraries act only on Valkey's `sunsubscribe`, and others only on a close, which also tells of the gap (S35).
-pub(super) fn dismiss(front: &Front, connection: &Rc<Connection>) {
+/// `left_slot` is one that its owner has given to another node, whatever the routes here say.
+pub(super) fn dismiss(front: &Front, connection: &Rc<Connection>, left_slot: Option<u16>) {
     if connection.is_ending() {
         return;
     }
@@ -97,11 +98,12 @@ pub(super) fn dismiss(front: &Front, connection: &Rc<Connection>) {
     let gone = channels.iter().filter(|channel| {
         let slot = key_slot(channel);
         let presence = front.placement.presence(front.layout.partition_of(slot));
-        !is_here(
-            front,
-            stand_in(&front.routes().stand_ins(slot), connection, slot),
-            presence != Presence::Absent,
-        )
+        left_slot == Some(slot)
+            || !is_here(
+                front,
+                stand_in(&front.routes().stand_ins(slot), connection, slot),
+                presence != Presence::Absent,
+            )
     });
     let farewells = front.encode(protocol, |reply| {
         for (channel, left) in gone.zip((0..channels.len()).rev()) {
@@ -123,7 +125,7 @@ pub async fn end_when_left_behind(front: &Front, connection: &Rc<Connection>) {
         front.subscriptions.time_slice.pace().await;
         let has_moved = |channel: &Bytes| elsewhere(front, connection, key_slot(channel)).is_some();
         if sharded_channels(front, connection).iter().any(has_moved) {
-            dismiss(front, connection);
+            dismiss(front, connection, None);
         }
         timeout(LOOK, changed).await;
     }

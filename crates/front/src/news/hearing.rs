@@ -205,7 +205,7 @@ async fn deliver(front: Rc<Front>, post: Post, heard: Heard) {
                 return subscription.has_gap.set(true);
             } else if is_left_behind(&front, connection, &post, heard.from.is_none()) {
                 subscription.has_gap.set(true);
-                return dismiss(&front, connection);
+                return dismiss(&front, connection, Some(key_slot(channel)));
             } else if connection.output.borrow().reply_bytes() + held_bytes > MOST_UNREAD_BYTES {
                 tracing::warn!(client = %connection.address, "closing a connection: it does not read its messages");
                 front.counters.shed_connections.add();
