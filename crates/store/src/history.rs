@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_host::{hooks, now};
-use tenure_partition::{Changes, Partition, Reading};
+use tenure_partition::{Changes, Partition, Reading, SavedBatch};
 use tenure_pool::PartitionId;
 
 use crate::clock::Origin;
@@ -51,7 +51,7 @@ impl<O: Operation> Ownership<O> {
 
 impl<O: Operation> Store<O> {
     /// Also returns a Unix time in ms. Once a page is the last, the reader has every write that was answered before then.
-    /// H30: it is 0 while the time is in doubt.
+    /// H30: if that is in doubt, the page ends with an empty batch that has no second, so the time bounds none.
     pub async fn read_changes(
         &self,
         id: PartitionId,
@@ -60,11 +60,14 @@ impl<O: Operation> Store<O> {
         let ownership = self.ownership(id).ok_or(ScanError::NotOwner)?;
         let read = async |partition: &Rc<Partition>| {
             let time = self.clock().confirmed_time(CLOCK_PATIENCE).await?;
-            let changes = partition.read_changes(reading).await?;
-            if let Changes::Page(_) = changes {
+            let mut changes = partition.read_changes(reading).await?;
+            if let Changes::Page(page) = &mut changes {
+                if page.is_last && time.is_in_doubt() && !hooks::sabotaged("H30") {
+                    page.batches.push(SavedBatch { unix_second: None, changes: Vec::new() });
+                }
                 ownership.renew_stamp();
             }
-            Ok((changes, if time.is_in_doubt() && !hooks::sabotaged("H30") { 0 } else { time.earliest_ms }))
+            Ok((changes, time.earliest_ms))
         };
         Ok(self.as_owner(id, read).await?)
     }

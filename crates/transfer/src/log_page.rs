@@ -72,13 +72,12 @@ fn parse(reply: &Value) -> Option<LogPage<'_>> {
     let [Value::Bulk(cursor), Value::Integer(unix_ms), Value::Array(batches)] = reply.as_array()? else {
         return None;
     };
-    let told = u64::try_from(*unix_ms).ok().filter(|&unix_ms| unix_ms > 0).map(Second::of_ms);
-    Some(LogPage {
-        cursor,
-        is_last: *unix_ms >= 0,
-        told,
-        batches: batches.iter().map(parse_batch).collect::<Option<_>>()?,
-    })
+    // H30
+    let is_in_doubt =
+        batches.last() == Some(&Value::Array(vec![Value::Integer(-1), Value::Array(Vec::new())]));
+    let batches = batches.iter().map(parse_batch).collect::<Option<_>>()?;
+    let told = u64::try_from(*unix_ms).ok().filter(|_| !is_in_doubt).map(Second::of_ms);
+    Some(LogPage { cursor, is_last: *unix_ms >= 0, told, batches })
 }
 
 fn parse_batch(batch: &Value) -> Option<Batch<'_>> {

@@ -125,7 +125,9 @@ pub async fn keep_keys_in_doubt(cluster: &Rc<Cluster>) -> Result<(), String> {
         // H30
         let reply = script.call(&changes_after("$")).await?;
         let told_ms = reply.as_array().and_then(|reply| reply[1].as_integer()).ok_or("no time came")?;
-        if told_ms != 0 && told_ms.abs_diff(cluster.world.wall_ms() as i64) > MARGIN.as_millis() as u64 {
+        let is_qualified =
+            reply.as_array().is_some_and(|reply| reply[2].as_array().is_some_and(|it| !it.is_empty()));
+        if !is_qualified && told_ms.abs_diff(cluster.world.wall_ms() as i64) > MARGIN.as_millis() as u64 {
             return Err(format!("a reader was told the time {told_ms}, which is in doubt"));
         }
         sleep(LIFETIME).await;
