@@ -11,12 +11,16 @@ use crate::{Commit, Place, Second};
 /// Two owners' clocks may differ by this much, and so may a whole second from the instant at which it is read.
 const SLACK_SECONDS: u32 = 1;
 const MOST_LEAPS: usize = 8;
+/// An archiver at work is told each partition's time within this long.
+const LONGEST_SILENCE: Duration = Duration::from_secs(3);
 
 /// What one archiver has heard of one partition's time.
 #[derive(Default)]
 pub(crate) struct Dating {
     /// Of its last batch that had one.
     last_stamp: Second,
+    /// When it last asked, and was told the time.
+    told_at: Option<Duration>,
     repeat: Option<Repeat>,
 }
 
@@ -72,11 +76,15 @@ impl Hearing<'_> {
         if second.is_well_before(self.place.floor) && (follows_later || follows_leap()) {
             self.go_back(second);
         }
+        // While nobody listened, the time may have gone back and returned.
+        let was_heard = self.dating.told_at.is_some_and(|told_at| self.uptime - told_at <= LONGEST_SILENCE);
+        self.place.is_untimed |= second.is_well_before(self.place.floor) && !was_heard;
         self.reach(second, None);
     }
 
     /// `floor` was the floor when the question was asked, at `asked_at`.
     pub fn told(&mut self, second: Second, floor: Second, asked_at: Duration) {
+        self.dating.told_at = Some(asked_at);
         if second.is_well_before(floor) {
             self.go_back(second);
             self.dating.repeat.iter_mut().for_each(|it| it.told = it.told.max(Some((second, asked_at))));

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fate {
     Rewound,
+    /// It is missing, and gets the archive's last state, which is later than the archive's last second.
+    Revived,
     /// It is as it was.
     Untouched,
     /// All its changes are later than the archive's last second.
@@ -36,10 +38,18 @@ impl Evidence {
         self.has_covered_change || self.has_later_change
     }
 
+    /// A last state that has expired is absent.
     pub fn fate(&self, then: Option<u64>, last: Option<u64>) -> Fate {
         let is_sure = self.now.is_none() || !self.has_pages;
         match self {
             Evidence { is_known: false, .. } => Fate::Later,
+            Evidence {
+                now: None,
+                has_covered_change: false,
+                has_later_change: true,
+                has_pages: false,
+                ..
+            } if last.is_some() => Fate::Revived,
             _ if self.now == then && (is_sure || !self.has_changed()) => Fate::Untouched,
             Evidence { now: None, .. } if last.is_some() => Fate::Rewound,
             _ if self.now != last => Fate::Unknown,
@@ -61,7 +71,9 @@ mod tests {
         for (then, last, now, [has_covered_change, has_later_change], fate) in [
             (good, good, good, [false, false], Fate::Untouched),
             (good, good, None, [false, false], Fate::Rewound),
-            (good, other, None, [false, true], Fate::Rewound),
+            (good, other, None, [false, true], Fate::Revived),
+            (None, other, None, [false, true], Fate::Revived),
+            (good, other, None, [true, true], Fate::Rewound),
             (good, good, other, [false, false], Fate::Unknown),
             (None, None, other, [false, false], Fate::Unknown),
             (good, other, other, [false, true], Fate::Later),

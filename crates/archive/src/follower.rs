@@ -16,6 +16,7 @@ use crate::format::Pack;
 use crate::pack::{Origin, walk};
 use crate::{Archive, Commit, Missing, Second, Subject};
 
+const BEHIND_VOID: &str = "has lost an object, and its archiver has yet to make up for that";
 const COMMITS_AT_ONCE: u64 = 32;
 /// Of about 8 MiB each. One commit may have more.
 const PACKS_AT_ONCE: usize = 16;
@@ -87,7 +88,9 @@ impl Archive {
         let newest = self.newest()?.filter(|newest| newest.number >= number);
         let newest = newest.with_context(|| format!("{self} has lost commits that were read from it"))?;
         // H37: whoever stopped just before void commits may have some of their batches.
-        if number < newest.first || newest.is_void(number) || newest.is_void(number + 1) {
+        let is_void = newest.is_void(number) || newest.is_void(number + 1);
+        ensure!(!(is_void && newest.sequel.is_behind_void), "{self} {BEHIND_VOID}");
+        if number < newest.first || is_void {
             return Ok(None);
         }
         let commit = found?.map_or_else(|| self.commit(number), Ok)?;
@@ -192,7 +195,9 @@ impl<'a> Follower<'a> {
         let newest = newest.with_context(|| format!("the archive {archive} has been deleted or replaced"))?;
         (self.listed, self.listed_at) = (newest.number, Instant::now());
         if newest.is_void(self.number) {
-            return Ok(false);
+            // A fresh copy must not take it back in time.
+            self.missing = newest.sequel.is_behind_void.then(|| format!("{archive} {BEHIND_VOID}"));
+            return Ok(self.missing.is_some());
         }
         let numbers = (next..=newest.number).filter(|&number| !newest.is_void(number));
         let read = self.fetch_whole(&Vec::from_iter(numbers.take(COMMITS_AT_ONCE as usize)));

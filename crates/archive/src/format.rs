@@ -64,6 +64,8 @@ pub(crate) struct Sequel {
     /// H37: the first and last number of each run of commits that is given up, since one of its objects is lost.
     pub void: Vec<(u64, u64)>,
     pub sweeps: u64,
+    /// H37: there has been no sweep since the last void commits, so those may have had later batches than any since.
+    pub is_behind_void: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -123,7 +123,7 @@ impl Ledger {
             (self.next.number, self.next.first, self.has_news) = (newest.number + 1, newest.first, true);
             self.next.sequel.leaps.clone_from(&newest.sequel.leaps);
             self.unstored = self.next.number;
-            self.next.sequel.sweeps = newest.sweeps();
+            (self.next.sequel.sweeps, self.next.sequel.is_behind_void) = (newest.sweeps(), true);
             self.next.coverage.add_holes_of(&newest.coverage);
         }
     }
@@ -296,6 +296,7 @@ impl Ledger {
         if self.partitions.iter().all(|it| it.is_swept && it.place.lost_after.is_none()) {
             self.partitions.iter_mut().for_each(|partition| partition.is_swept = false);
             (self.next.sequel.sweeps, self.has_news) = (self.next.sweeps() + 1, true);
+            self.next.sequel.is_behind_void = false;
         }
         let places = || self.partitions.iter().map(|partition| &partition.place);
         let until = places().map(|place| place.lost_after.unwrap_or(place.floor)).min()?;

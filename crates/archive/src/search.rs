@@ -24,7 +24,7 @@ use crate::fate::Evidence;
 use crate::format::{Base, Pack, append};
 use crate::pack::{Group, Origin, Spot, walk};
 use crate::sorter::{Sorted, Sorter};
-use crate::{Archive, Change, Commit, Coverage, Fate, Place, Second, Subject, Value, run_jobs};
+use crate::{Archive, Change, Commit, Coverage, Fate, Place, Second, Stored, Subject, Value, run_jobs};
 
 /// Of the filter of suspects. When it is full, step 3 only notes more than it needs.
 const FILTER_WORDS: usize = if cfg!(test) { 2 } else { 2 << 20 };
@@ -107,6 +107,8 @@ pub struct Search<'a> {
     is_by_slot: bool,
     coverage: Coverage,
     is_after_loss: bool,
+    /// After a loss: the cluster's time.
+    now_ms: u64,
     /// By partition: changes since the second may be missing.
     has_gap: Vec<bool>,
     notes: Mutex<Sorter>,
@@ -183,6 +185,7 @@ impl<'a> Search<'a> {
             is_by_slot: false,
             coverage: Coverage::default(),
             is_after_loss: false,
+            now_ms: 0,
             has_gap: vec![false; archive.partitions().into()],
             notes: Mutex::default(),
             suspects: Filter::new(),
@@ -245,8 +248,8 @@ impl<'a> Search<'a> {
     }
 
     /// H36: no changes can be told, so the caller must show every key that is [present](Self::note_present).
-    pub fn follow_loss(&mut self) {
-        self.is_after_loss = true;
+    pub fn follow_loss(&mut self, now_ms: u64) {
+        (self.is_after_loss, self.now_ms) = (true, now_ms);
     }
 
     pub fn note_present(&self, partition: u16, key: &[u8], value: Value<'_>) -> Result<()> {
@@ -334,23 +337,34 @@ impl<'a> Search<'a> {
             "what was being read has become older than the archive keeps; raise the archiver's --keep"
         );
         let mut values = sorted(values)?;
-        let mut last = None;
+        let mut last = None::<Stored>;
         while let Some(record) = values.next_with(&[])? {
             let mut rest = &record[..];
             let (partition, _slot, _collection) = (rest.get_u16(), rest.get_u16(), rest.get_u64());
             let subject = take_subject(&mut rest);
             let role;
             (role, rest) = postcard::take_from_bytes(rest)?;
-            let value =
+            let then =
                 rest.try_get_u8().ok().map(|kind| Value { kind, deadline_ms: rest.get_u64(), bytes: rest });
             let Role::Then { is_absent, changed_before, evidence } = role else {
-                last = value.map(|value| value.digest());
+                let (kind, deadline_ms, bytes) =
+                    then.map(|it| (it.kind, it.deadline_ms, it.bytes)).context("a state is lost")?;
+                last = Some(Stored { kind, deadline_ms, bytes: bytes.to_vec().into() });
                 continue;
             };
-            let fate = evidence.map_or(Fate::Rewound, |evidence| {
-                let then = value.map(|value| value.digest());
-                evidence.fate(then, if evidence.has_changed() { last.take() } else { then })
+            let stored = last.take();
+            let last = stored.as_ref().map(|it| Value {
+                kind: it.kind,
+                deadline_ms: it.deadline_ms,
+                bytes: &it.bytes,
             });
+            let fate = evidence.map_or(Fate::Rewound, |evidence| {
+                let has_expired =
+                    |it: &Value<'_>| evidence.now.is_none() && (1..=self.now_ms).contains(&it.deadline_ms);
+                let last = if evidence.has_changed() { last.filter(|it| !has_expired(it)) } else { then };
+                evidence.fate(then.map(|it| it.digest()), last.map(|it| it.digest()))
+            });
+            let value = if fate == Fate::Revived { last } else { then };
             visit(Found { partition, change: Change { subject, value }, is_absent, changed_before, fate })?;
         }
         Ok(())

@@ -2,9 +2,11 @@
 The operator accepts the loss, and rewinds to the archive's last second.
 
 Right: the lost keys come back, and the later writes stay. --control: nobody writes after the disks are lost.
+--deletes: once the loss is accepted, clients delete the keys that they wrote. Right: those stay deleted.
 """
 
 import contextlib
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.archives import Archived
@@ -38,7 +40,14 @@ def case(lab, control):
     wait_for(lambda: archiver.poll() is not None, "the archiver exits", 30)
     before = cluster.client().pipeline([("GET", key) for key in KEYS])
     check(None in before, "nothing was lost")
+    deleted = [key for key, value in zip(KEYS, before, strict=True) if value == b"new" and "--deletes" in sys.argv]
+    cluster.client().pipeline([("DEL", key) for key in deleted])
     done = cluster.rewind(cluster.covered()[-1][1])
+    if deleted:
+        back = sum(cluster.client().pipeline([("EXISTS", key) for key in deleted]))
+        return judge(
+            not back, f"{back} of {len(deleted)} deleted keys are back, and the rewind exited {done.returncode}"
+        )
     after = cluster.client().pipeline([("GET", key) for key in KEYS])
     undone = sum(old == b"new" != new for old, new in zip(before, after, strict=True))
     seen = (

@@ -142,6 +142,12 @@ fn an_archive_ends_at_its_last_whole_commit_and_goes_on_from_there() {
 
         let mut next = Scribe::resume(folder.path());
         next.write(Some(1011), b"\0k", b"again");
+        let behind_void = next.archiver.ledger.seal().unwrap();
+        assert!(next.store(&behind_void).unwrap());
+        assert!(
+            matches!(ahead.advance().unwrap(), Next::NotYet)
+                && archive.kept_commit(whole.number + 2).is_err()
+        );
         next.tell(1015..=1016);
         assert_eq!(next.covered(), [(1001, 1016)]);
         assert_eq!(next.rewind(1011).unwrap()[&b"\0k"[..]], b"old");
@@ -203,6 +209,16 @@ fn a_batch_that_was_slow_to_be_saved_makes_no_hole() {
 }
 
 #[test]
+fn a_batch_from_a_clock_that_went_back_unheard_has_no_time() {
+    let folder = folder();
+    Scribe::begin(folder.path(), &[]);
+    let mut scribe = Scribe::resume(folder.path());
+    scribe.write(Some(955), b"\0k", b"bad");
+    scribe.tell(1020..=1022);
+    assert_eq!(scribe.covered(), [(1001, 1010), (1021, 1022)]);
+}
+
+#[test]
 fn a_time_that_is_too_early_ends_no_doubt() {
     let folder = folder();
     let mut scribe = Scribe::begin(folder.path(), &[]);
@@ -214,16 +230,26 @@ fn a_time_that_is_too_early_ends_no_doubt() {
 
 #[test]
 fn after_a_loss_keys_are_compared_with_what_the_archive_has_seen() {
+    let fates =
+        ["bad Rewound", "lost Rewound", "made Later", "same Untouched", "later Later", "unseen Unknown"];
+    // Every value's deadline is 7.
+    assert_eq!(fates_after_a_loss(6), [&fates[..], &["vanished Revived"]].concat());
+    assert_eq!(fates_after_a_loss(7), [&fates[..], &["vanished Later"]].concat());
+}
+
+fn fates_after_a_loss(now_ms: u64) -> Vec<String> {
     let folder = folder();
-    let mut scribe = Scribe::begin(folder.path(), &[b"lost", b"same", b"bad", b"later", b"unseen"]);
+    let mut scribe =
+        Scribe::begin(folder.path(), &[b"lost", b"same", b"bad", b"later", b"unseen", b"vanished"]);
     scribe.write(Some(1010), b"bad", b"new");
     scribe.tell([1011]);
     scribe.write(Some(1012), b"later", b"new");
+    scribe.write(Some(1012), b"vanished", b"new");
     scribe.tell([1012]);
     let (archive, newest) = (&scribe.archive, scribe.archiver.last.as_ref().unwrap());
     let mut search = Search::new(archive, newest, Second(1005), &|_| true, 1, &|_, _, _| ()).unwrap();
     search.choose_bases(newest, &archive.places(Some(newest)).unwrap()).unwrap();
-    search.follow_loss();
+    search.follow_loss(now_ms);
     for (key, bytes) in
         [("same", b"old"), ("bad", b"new"), ("later", b"new"), ("unseen", b"new"), ("made", b"new")]
     {
@@ -232,13 +258,14 @@ fn after_a_loss_keys_are_compared_with_what_the_archive_has_seen() {
     let mut fates = Vec::new();
     let visit = |Found { change, fate, .. }: Found<'_>| {
         let Subject::Key(key) = change.subject else { panic!("there are no pages") };
-        assert!(change.value.is_none_or(|value| value.bytes == b"old"));
+        assert!(
+            change
+                .value
+                .is_none_or(|value| value.bytes == if fate == Fate::Revived { b"new" } else { b"old" })
+        );
         fates.push(format!("{} {fate:?}", key.escape_ascii()));
         Ok(())
     };
     search.finish(visit).unwrap();
-    assert_eq!(
-        fates,
-        ["bad Rewound", "lost Rewound", "made Later", "same Untouched", "later Later", "unseen Unknown"]
-    );
+    fates
 }

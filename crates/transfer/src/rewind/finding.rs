@@ -61,8 +61,9 @@ impl Finder<'_> {
                 end.coverage.until
             );
             search.choose_bases(end, &places)?;
-            search.follow_loss();
             show_present_keys(cluster, &search, archive.partitions(), self.options)?;
+            // Afterwards, so that whatever had expired by then counts as that.
+            search.follow_loss(time_of(cluster)? as u64);
         } else {
             self.watch.complete(cluster, &places, self.second, &mut search, jobs)?;
             search.choose_bases(end, &places)?;

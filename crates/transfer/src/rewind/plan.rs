@@ -106,7 +106,7 @@ impl Maker<'_> {
             _ => return Ok(()),
         };
         self.end_large()?;
-        if fate != Fate::Rewound {
+        if !matches!(fate, Fate::Rewound | Fate::Revived) {
             return self.leave(&key, fate);
         }
         let alive = value.filter(|value| value.deadline_ms == 0 || value.deadline_ms > self.now_ms);
