@@ -21,6 +21,9 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B632](B632-moves-take-a-minute.md) | At full size, a doubling takes over 20 s, and a shrink up to 90 | Now 8 and 9 s. The aim is 3 |
 | [B675](B675-live-nodes-are-taken-over.md) | On rented machines, live nodes are taken over | B944 was a cause. Not run again at full size |
 | [B680](B680-gaps-at-full-rate.md) | Heavy writes leave gaps in the archive | Three causes fixed. A flood into a small pool can still do it |
+| [B972](B972-expiry-bars-a-rewind.md) | A rewind leaves keys that expire meanwhile, or whose fields do | Not reached |
+| [B1049](B1049-rewind-undoes-a-delete.md) | A rewind brings back a key whose `DEL` found nothing while it ran | Not built: the log has no trace of it |
+| [B1080](B1080-rewind-after-loss-revives-deleted-keys.md) | After an accepted loss, a rewind brings back keys that were deleted since | Not built: nothing records what was lost |
 | [B690](B690-full-pool-stops-taking-expire.md) | A full pool can stop taking `EXPIRE` for good | Traced. No small change cures it |
 | [B755](B755-standby-exits-at-its-start.md) | `tenure standby` exited within seconds of its start, beside a killed node | Seen once, and not traced |
 | [B810](B810-roomy-pool-says-it-is-full.md) | A nearly empty pool once answered `OOM` | Not traced |
@@ -286,9 +289,14 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B909](B909-rewind-after-loss-undoes-sound-writes.md) | After an accepted loss, it took back the writes that had survived |
 | [B910](B910-remount-splices-the-archive.md) | A folder that was unmounted for seconds broke the archive |
 | [B911](B911-clock-that-was-ahead.md) | A clock that had been ahead made rewinds delete good writes |
-| [B925](B925-doubted-time-makes-no-hole.md) | Writes got no hole while the time was in doubt |
+| [B925](B925-doubted-time-makes-no-hole.md), [B1118](B925-doubted-time-makes-no-hole.md) | Writes got no hole while the time was in doubt |
 | [B752](B752-woken-owner-misdates-writes.md), [B926](B926-early-dates-outlive-their-owner.md) | A rewind kept writes that a woken owner had dated too early |
 | [B927](B927-time-with-two-meanings.md) | A time that contradicted its zone was taken |
+| [B969](B969-one-missing-object-bars-the-archive.md) | One late or lost object barred the whole archive |
+| [B971](B971-rewind-cannot-empty-a-full-pool.md) | A rewind could not undo a deploy that had filled the pool |
+| [B1050](B1050-dry-run-passes-without-rights.md) | A dry run passed for a user who could not finish the rewind |
+| [B1117](B1117-rewind-after-loss-revives-expired-keys.md) | After an accepted loss, a rewind gave expired keys an older value |
+| [B1081](B1081-clock-goes-back-unheard.md) | A clock that was behind while no archiver listened left no gap |
 | [B912](B912-overwrite-wipes-a-promoted-cluster.md) | A process with `--overwrite` wiped a promoted cluster |
 | [B913](B913-promotions-target-moves.md) | A promotion's target moved with the clock |
 | [B914](B914-slow-standby-promotes-early.md) | A planned failover ended early if the standby's clocks were behind |
