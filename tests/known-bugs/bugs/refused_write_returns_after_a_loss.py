@@ -11,7 +11,7 @@ from harness.checks import check, judge
 from harness.clients import Client
 from harness.cluster import Cluster
 from harness.node import kill_together
-from harness.protocol import Connection, Error, refused
+from harness.protocol import Connection, in_doubt, refused
 from harness.script import main
 
 
@@ -28,7 +28,7 @@ def case(lab, control):
         time.sleep(0.02)
         link.requests.clear()
         reply = connection.read()
-    check(isinstance(reply, Error), f"the sixth INCR got {reply!r}")
+    check(refused(reply) or in_doubt(reply), f"the sixth INCR got {reply!r}")
     kill_together([owner, *lost])
     link.sever()
     for node in lost:
@@ -40,7 +40,7 @@ def case(lab, control):
         cluster.tool("accept-loss", "--member", member)
     cluster.start_compute(1)
     value = Client(cluster).call("GET", "fare")
-    allowed = [b"5"] if refused(reply) else [b"5", b"6"]
+    allowed = [b"5", b"6"] if in_doubt(reply) else [b"5"]
     return judge(value in allowed, f"after 5 increments, and one that got {reply!r}, the counter is {value}")
 
 
