@@ -62,4 +62,11 @@ A time-out may be of any length (B560), and the whole cluster may be on one paus
 - **A half-closed write is refused where the order is unknown.** That is after its partition has moved, on a channel that is newer than the connection, and when 131,072 writes have come since the front's reading. A second try passes.
   It is also refused if it has been held for 100 ms while its owner changes, within a second of a pause of its front, and at a narrow door. Those refusals only save work.
 - **An abandoned write now runs if nobody has written its key,** where it used to be dropped after 100 ms. Its outcome was always unknown. But a client that resends it elsewhere has it applied twice somewhat more often.
+- **A script with no keys** meets no write, so one that was given up now runs, and its message can follow its client's later ones. A plain `PUBLISH` always could.
 - **A front of an earlier release** keeps its own holes until it is upgraded. Owners give its readings the old margin.
+
+## How it was tested
+
+An outside tester tried 6,072 pairs of a write that was given up and a later one, of 18 kinds and by every port, also beside 0.5.0. None was undone. On 0.5.0 alone, 2,036 of 2,208 were.
+It found needless refusals instead: [B1130](bugs/B1130-own-keys-refuse-a-half-close.md), which is fixed, and [B1131](bugs/B1131-readers-refuse-a-half-close.md), [B1132](bugs/B1132-upgrade-refuses-half-closes.md) and [B1133](bugs/B1133-half-closes-narrow-the-door.md), which are not.
+A client that sent half-closed `INCR`s to two idle gateways in turn had 6 of 12 refused, since each had last heard the owner before the other's write.
