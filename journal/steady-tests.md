@@ -76,3 +76,11 @@ Each was repeated on four cores, with four to six runs at once, on a machine tha
 | The guard of B147 | 1 of 48 | It assumed that no partition changes hands: [B721](bugs/B721-guard-assumed-no-change-of-owner.md) | Such a round is repeated. |
 | A full pool takes deadlines | 3 of 120 | In the product: [B690](bugs/B690-full-pool-stops-taking-expire.md) | **None, so it can still fail.** A larger pool or fewer keys would only hide the bug. |
 | A full pool saves a long reply | 0 of 392, with 8 or 24 at once | Not reproduced | |
+
+## After 0.5.0
+
+| Test | Cause | Change |
+|---|---|---|
+| A full pool takes deadlines | [B690](bugs/B690-full-pool-stops-taking-expire.md) | It has twenty keys again, and that bug is an expected failure. It fails if three pools in a row take under eight. |
+| The script of B258 | It took a map that named a dead process for a settled one. | `settle` also needs the map to be the same after `status`. |
+| Threads take a core each | Seen once. By the code, a process that another test was starting still held the freed core's socket. | It waits until the name is free. |

@@ -134,6 +134,11 @@ mod tests {
 
         let freed = core_of(&threads[0]);
         threads[0].give_up();
+        // A process that another test is starting holds a copy of the socket until it runs its program.
+        let name =
+            SocketAddr::from_abstract_name(format!("{}-{}", threads[0].prefix, freed.unwrap())).unwrap();
+        let is_free = || UnixDatagram::unbound().unwrap().connect_addr(&name).is_err();
+        assert!((0..5000).inspect(|_| std::thread::sleep(Duration::from_millis(1))).any(|_| is_free()));
         threads[3].keep(Instant(0), true);
         assert_eq!(core_of(&threads[3]), None, "it rests after a search");
         threads[3].keep(Instant(0) + Duration::from_secs(1), true);

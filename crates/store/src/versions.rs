@@ -17,7 +17,10 @@ pub(crate) struct Versions {
 
 impl Versions {
     pub fn new() -> Versions {
-        Versions { watched: Table::new(WATCHED_GENERATION), loading: Table::new(LOADING_GENERATION) }
+        Versions {
+            watched: Table::new(WATCHED_GENERATION, tenure_host::random()),
+            loading: Table::new(LOADING_GENERATION, tenure_host::random()),
+        }
     }
 
     pub fn forget(&mut self, identity: u64) {
@@ -40,10 +43,10 @@ pub(crate) struct Table {
 }
 
 impl Table {
-    fn new(generation: usize) -> Table {
+    fn new(generation: usize, issuer: u128) -> Table {
         Table {
             generation,
-            issuer: tenure_host::random(),
+            issuer,
             issued: 0,
             young: FxHashMap::default(),
             old: FxHashMap::default(),
@@ -124,7 +127,7 @@ mod tests {
 
     #[test]
     fn a_way_ends_only_when_a_key_that_was_watched_later_by_another_is_written() {
-        let mut table = Table::new(100);
+        let mut table = Table::new(100, 0);
         let first = watch(&mut table, SLOT, 100, 1);
         watch(&mut table, SLOT, 100, 2);
         watch(&mut table, SLOT + 1, 300, 3);
@@ -138,7 +141,7 @@ mod tests {
 
     #[test]
     fn a_way_in_use_does_not_outlive_a_rival_that_was_forgotten_for_its_age() {
-        let mut table = Table::new(8);
+        let mut table = Table::new(8, 0);
         let first = watch(&mut table, SLOT, 100, 1);
         watch(&mut table, SLOT, 200, 2);
         (10..40).for_each(|key| _ = watch(&mut table, SLOT, 100, key));
