@@ -44,6 +44,33 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B1131](B1131-readers-refuse-a-half-close.md) | A half-closed write is refused for commands that write none of its keys | In the manual |
 | [B1132](B1132-upgrade-refuses-half-closes.md) | Beside 0.5.0, scans get half-closed writes refused | Until the upgrade has ended |
 | [B1133](B1133-half-closes-narrow-the-door.md) | After three half-closed clients, an idle node cuts the next ones short | Designed, not built |
+| B945 | A connection gets 192 reads a round trip | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B947 | `MGET`s over several slots can stop a gateway long after their clients have left | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B948 | Abandoned `DBSIZE`s make others' `GET` and `SET` fail | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B949 | Many `DBSIZE`s at once can take gigabytes | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B950 | One client that keeps hanging up makes a new gateway admit less of the others | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B951 | A distant pool that is being cleaned takes 40% fewer puts than with 0.4.0 | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B952 | Without a zone, reads take two to three times as long | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B955 | One client that keeps replacing a large collection can fill the pool | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B956 | In a full pool, a consumer group cannot read | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B957 | With a memory node down, a full pool of small values can take no delete or flush | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B958 | At the manual's sizes, writes get `OOM` while the standing order repairs a zone | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B959 | After larger memory nodes are added, the sizing rule does not cover an outage | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B960 | Hashes that are overwritten take 1.4 times what the sizing rule says | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B961 | A long key is stored again with each piece of its value | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B973 | One expiring field makes the standby rewrite its slot's large collections | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B974 | A burst of large writes can leave a gap in the archive, in a pool with room | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B975 | An archive on a full volume is never pruned | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B976 | A killed archiver leaves values in a folder for good | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B977 | An archiver that is taking over exits if the store fails | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B978 | An archiver's memory grows with the fleet, past its limit | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B980 | An archiver that restarts in an outage of its store raises no page | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B992 | One Celery producer turns a gateway's restart into a stop of 6 s | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B993 | With two memory nodes down, compute nodes and gateways stay ready, and count no partition as unserved | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B996 | A leave ends a redis-py cluster client's subscription for good | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| B998 | `tenure costs` names no user for `PUBLISH` | Not reached. Outside testing of 0.5.0 found it, and its script says how |
+| [B1047](B1047-going-back-miscounts-database-0.md) | After going back to 0.4.0, `DBSIZE` counts a database that was first used since | Traced by the code |
+| [B1051](B1051-large-database-bars-backups.md) | No backup starts if `DBSIZE` takes over 6 s | Traced by the code |
 
 ## Partly fixed
 
@@ -381,6 +408,7 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B1130](B1130-own-keys-refuse-a-half-close.md) | A half-closed pipeline was refused for its own writes |
 | [B1134](B1134-writes-run-behind-a-refusal.md) | The manual said that all writes behind a refused one are refused |
 | [B1135](B1135-full-buffers-make-redis-py-resend.md) | Full buffers still made redis-py apply a pipeline's writes twice |
+| [B1124](B1124-dropped-relay-says-no-farewell.md) | A relay that was dropped closed a subscription with no `sunsubscribe` |
 
 ## What the fixes still lack
 

@@ -326,8 +326,14 @@ fn a_full_pool_can_be_emptied_after_any_removals() {
     }
 }
 
+/// Twenty deadlines are right, and fewer are the expected failure B690. It leaves under eight in one pool of forty, so three
+/// such pools in a row are some other bug.
 #[test]
 fn a_full_pool_says_so_and_takes_deadlines() {
+    assert!((0..3).any(|_| deadlines_taken_by_a_full_pool() >= 8));
+}
+
+fn deadlines_taken_by_a_full_pool() -> usize {
     let cluster = cluster_of(24 << 20);
     let (mut ours, value) = (cluster.connect(), "x".repeat(20_000));
     let says_full = || {
@@ -347,7 +353,8 @@ fn a_full_pool_says_so_and_takes_deadlines() {
         // The first few fit in the reserve's share (S182). The rest go as fast as cleaning allows.
         while key >= 6 && is_oom(&reply) {
             if began.elapsed() > Duration::from_secs(10) {
-                return eprintln!("expected failure, B690: the pool takes no deadline after {key} of 20");
+                eprintln!("expected failure, B690: the pool takes no deadline after {key} of 20");
+                return key;
             }
             reply = ours.insist(&format!("EXPIRE {key} 600"));
         }
@@ -355,4 +362,5 @@ fn a_full_pool_says_so_and_takes_deadlines() {
         assert!(ours.insist(&format!("TTL {key}")).as_integer().is_some_and(|seconds| seconds > 0));
         assert_eq!(ours.insist(&format!("GET {key}")).as_text(), Some(&value[..]));
     }
+    20
 }
