@@ -306,7 +306,7 @@ fn a_break_that_outlasts_the_archive_empties_nothing_and_a_delay_keeps_a_bad_wri
     await_log("within the standby's delay");
     assert!(have(&mut copy, &keys, "old"));
     drop(follower);
-    let follower = follow("0s");
+    let follower = follow("3s");
     standby.await_standby(second);
     await_log("every partition is copied afresh");
     assert!(have(&mut copy, &keys[1..], "good") && copy.insist("GET trip:0") == Value::Null);
