@@ -22,7 +22,8 @@ The next race could end in the same way. An heir that was mending went on markin
 | Turns that grow with the round trip | Not built. They make races rarer and every later heir slower, and a hold-up undoes them |
 | Let the greater token win within an epoch | Not built. It changes C1 |
 
-**After.** In the first two runs of the script, 706 and 693 partitions were each taken exactly once, and the longest waits were 2.5 and 2.7 s.
+**After.** In the first two runs of the script, 706 and 693 partitions were each taken exactly once, and the longest waits were 2.5 and 2.7 s. One machine's death gave 1.9 s.
+A zone that freezes also has each taken once, but [is noticed late](B1100-a-silent-zone-is-noticed-late.md).
 
 **Cost.** While a seat is away, a takeover's promises take one more round trip, during which the log is being read anyway.
 A bidder that reaches just one of a new owner's two seats takes that for a split, and may depose it once.

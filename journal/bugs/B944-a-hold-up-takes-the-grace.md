@@ -1,6 +1,6 @@
 # B944: a hold-up of 200 ms takes away the grace that was earned
 
-**Fixed.** Found by outside testing at the limits, as a cause of [B675](B675-live-nodes-are-taken-over.md). No answer was wrong.
+**Partly fixed.** Found by outside testing at the limits, as a cause of [B675](B675-live-nodes-are-taken-over.md). No answer was wrong.
 
 **How it showed.** With hold-ups of up to 250 ms about once a second, 158 to 296 partitions were taken from three live nodes in 20 s.
 
@@ -14,7 +14,9 @@
 | Any 100 ms in which no member answered makes a hold-up | **8 of about 62.** Heavy loss often strikes all links at once |
 | No M54, with a draft of M51 | 3 of 124 |
 | M54, with that draft | 3 of 124 |
+| **M54, with M51 as it is** | 0 of 124 |
 
-**What is left.** A machine's first hold-up still gets no grace. Nor do those of a worker whose members mostly stall by themselves too. It has not run on rented machines.
+**What is left.** While compilers shared its cores, one run of the script still lost 75 partitions from two nodes. That was not traced.
+A machine's first hold-up still gets no grace. Nor do those of a worker whose members mostly stall by themselves too. It has not run on rented machines.
 
 **Tests.** `reads_that_are_all_late_together_earn_grace_at_once`, and the script `held_up_node_loses_its_grace`.

@@ -66,6 +66,8 @@ pub async fn follow(news: Rc<News>, seeds: Vec<String>, login: Login) {
             }
             Either::Right((better, _)) => {
                 hooks::probe("gateway: left a node whose plan was old");
+                // It may be far more distant than the last, which would otherwise answer first again.
+                follower.patience.set(MOST_PATIENCE);
                 [vec![better.clone()], search.addresses(&better)].concat()
             }
         };

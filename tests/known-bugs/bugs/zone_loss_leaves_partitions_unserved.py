@@ -6,6 +6,7 @@ Each partition has a client of its own, which follows redirects and asks only li
 
 Right: no request waits over 5 s. With --control, the zone's compute nodes are killed, and its memory nodes stay.
 With --machine there are 12 compute nodes and 3 memory nodes, and one machine is killed, with one of each.
+With --freeze the zone falls silent instead, and the waits come close to the limit (B1100).
 """
 
 import re
@@ -43,7 +44,13 @@ def case(lab, control):
     with Watchers(fleet, PARTITIONS) as watchers:
         time.sleep(6)
         lost_at = time.time()
-        kill_together([fleet.compute[n] for n in lost]) if control else fleet.kill(lost)
+        if control:
+            kill_together([fleet.compute[n] for n in lost])
+        elif "--freeze" in sys.argv:
+            for node in sum(fleet.zone(2), []):
+                node.freeze()
+        else:
+            fleet.kill(lost)
         time.sleep(20)
     load.wait(60)
     judge(
