@@ -30,3 +30,4 @@ A bidder that reaches just one of a new owner's two seats takes that for a split
 
 **Tests.** `crates/model/src/rivals.rs` has three heirs, of which two may die, and a seat that goes at any step. It shows that each of the three rules is needed. Its looks at the seats are atomic, and it has no leases.
 The product has `split_seats_are_mended_at_once…`, `a_rival_with_one_later_promise…`, and the script `zone_loss_leaves_partitions_unserved`.
+M50 has only the model and that script. A draft of a simulated scene failed its own bounds of 3 s and one epoch, with 5.0 s and two (B1100 may explain the first), and was left out. With M50 broken it took 5.6 s, and with M51 too, 8.2.

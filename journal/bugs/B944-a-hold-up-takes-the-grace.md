@@ -16,7 +16,7 @@
 | M54, with that draft | 3 of 124 |
 | **M54, with M51 as it is** | 0 of 124 |
 
-**What is left.** While compilers shared its cores, one run of the script still lost 75 partitions from two nodes. That was not traced.
+**What is left.** Of three runs of the script, on shared cores, one lost no partition, and the others 75 and 86. That was not traced. A starved relay may make a member seem late alone.
 A machine's first hold-up still gets no grace. Nor do those of a worker whose members mostly stall by themselves too. It has not run on rented machines.
 
 **Tests.** `reads_that_are_all_late_together_earn_grace_at_once`, and the script `held_up_node_loses_its_grace`.

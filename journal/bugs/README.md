@@ -29,6 +29,8 @@ B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that o
 | [B810](B810-roomy-pool-says-it-is-full.md) | A nearly empty pool once answered `OOM` | Not traced |
 | [B790](B790-a-busy-connection-falls-behind.md) | Where reads are slow, a busy connection falls behind | Known by arithmetic |
 | [B792](B792-relief-never-rests.md) | On uneven machines, partitions move all the time | B942 was a cause. Not run again at full size |
+| [B944](B944-a-hold-up-takes-the-grace.md) | A hold-up of 200 ms takes away a node's grace | Rarer. It still showed in two runs of three, on busy cores |
+| [B1100](B1100-a-silent-zone-is-noticed-late.md) | On a slow network, a zone that falls silent is noticed late | Known from the code, and not traced |
 | [B794](B794-probes-count-as-misses.md) | `keyspace_misses` counts reads that no client sent | Known from the code |
 | [B1000](B1000-busy-connection-stays-refused.md) | After an outage, a gateway refuses the writes of a shared connection for as long as it stays busy | Traced by the code |
 | [B1002](B1002-word-waits-behind-long-order.md) | On a narrow link that carries values of megabytes, a gateway's contended write is never answered | Traced by the code |
@@ -335,7 +337,7 @@ B194, B356, B362 and B366 went with `export --resume`, which was dropped.
 | [B793](B793-handover-reports-damage.md) | A handover that met a takeover logged damage |
 | [B941](B941-a-burst-never-ends.md) | A burst of writes left a lasting collapse |
 | [B942](B942-relief-feeds-stalled-workers.md) | Stalled workers looked idle, and were given more |
-| [B944](B944-a-hold-up-takes-the-grace.md) | A hold-up of 200 ms took away a node's grace |
+| [B1140](B1140-distant-gateway-stays-with-the-minority.md) | A gateway went back to the nearer, lesser side of a split |
 | [B946](B946-gateway-follows-the-minority.md) | A gateway followed the lesser side of a split |
 | [B967](B967-slow-link-stops-the-archive.md) | A slow link stopped the archive, or a follower |
 | [B968](B968-folder-markers-hide-the-newest-commit.md) | Objects for folders hid the newest commit |

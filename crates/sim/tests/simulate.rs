@@ -114,6 +114,7 @@ const SABOTAGES: &[&str] = &[
     "S73",
     "S74.silent",
     "S74.stale",
+    "S315",
     "S47.blocked",
     "S47.exec",
     "S47.script",

@@ -360,7 +360,7 @@ impl Recipe {
             "S39" => Recipe::Drill(Drill::ReplacedFunction),
             "S47.blocked" | "S47.exec" | "S47.script" => Recipe::Drill(Drill::LostRight),
             "S70" | "S71" | "S72" | "S73" => Recipe::Drill(Drill::CarelessClients),
-            "S74.silent" | "S74.stale" => Recipe::Drill(Drill::GatewaysSearch),
+            "S74.silent" | "S74.stale" | "S315" => Recipe::Drill(Drill::GatewaysSearch),
             "S107" | "S107.steady" | "S107.order" | "S107.reply" | "S108" | "S110" => {
                 Recipe::Drill(Drill::SlowCallers)
             }
