@@ -111,8 +111,11 @@ impl Cluster {
             let map = SlotMap::fetch(&mut connection, &seed.address)?;
             anyhow::Ok((map, pool_of(&mut connection)?, generation_of(&mut connection)?))
         };
+        // An any-key port never gives a map.
+        let lasts =
+            |it: &anyhow::Error| it.is::<Denied>() || it.to_string().contains("cluster support disabled");
         let (map, pool, generation) =
-            greet().map_err(|it| if it.is::<Denied>() { it } else { it.context(Unready) })?;
+            greet().map_err(|it| if lasts(&it) { it } else { it.context(Unready) })?;
         Ok(Cluster {
             seed: seed.clone().into(),
             seeds: seeds.clone(),

@@ -29,11 +29,7 @@ pub(crate) fn open_destination(
     advice: &str,
 ) -> Result<Cluster> {
     let mut cluster = Cluster::open(seeds)?;
-    // It would write the values that it has read over newer ones.
-    ensure!(
-        source_pool.is_none() || source_pool != cluster.pool,
-        "the source and the destination are the same cluster"
-    );
+    ensure_apart(&source_pool, &cluster.pool)?;
     // No key has this version, so nothing is written.
     let load = ["TENURE.LOAD", "", "0", "0", "", "none", "0", "0", "0", "0", "0"];
     let answer = cluster.pipeline(&[0], |_, connection| connection.queue(&load))?;
@@ -43,6 +39,15 @@ pub(crate) fn open_destination(
     );
     ensure!(may_hold_keys || !cluster.has_keys()?, "the cluster already holds keys; {advice}");
     Ok(cluster)
+}
+
+/// A copy onto itself would write the values that it has read over newer ones.
+pub(crate) fn ensure_apart(source_pool: &Option<String>, pool: &Option<String>) -> Result<()> {
+    ensure!(
+        source_pool.is_none() || source_pool != pool,
+        "the source and the destination are the same cluster"
+    );
+    Ok(())
 }
 
 pub(crate) fn delete(cluster: &mut Cluster, keys: &[Bytes]) -> Result<()> {

@@ -6,10 +6,10 @@ use anyhow::{Context, Result, ensure};
 use tenure_tls::Trust;
 use tenure_verbs::read_password;
 
-use crate::cluster::{Cluster, is_tenure};
+use crate::cluster::{Cluster, is_tenure, pool_of};
 use crate::connection::{Connection, Endpoint};
 use crate::deadlines::{AGREEMENT_MS, time_of, unix_ms};
-use crate::destination::{Existing, Loader, open_destination};
+use crate::destination::{Existing, Loader, ensure_apart, open_destination};
 use crate::exporter::{Destination, Exporter};
 use crate::follow::CutOver;
 use crate::foreign::Foreign;
@@ -69,7 +69,10 @@ pub fn run(args: Args) -> Result<()> {
     };
     let loader = Loader::new(Pace::unseen(args.options.rate), existing);
     let mut nodes = Vec::new();
-    let destination = if is_tenure(&mut Connection::open(&seed)?)? {
+    let mut first = Connection::open(&seed)?;
+    let destination = if is_tenure(&mut first)? {
+        // Its own any-key port would only be called the wrong port.
+        ensure_apart(&source.pool, &pool_of(&mut first)?)?;
         let cluster = open_destination(vec![seed], source.pool.clone(), args.overwrite, advice)
             .context("cannot use the destination")?;
         Destination::Tenure(cluster, &loader)
@@ -83,6 +86,8 @@ pub fn run(args: Args) -> Result<()> {
         }
         Destination::Foreign(Foreign::new(nodes.clone()), &loader)
     };
+
+    drop(first);
 
     let (pace, first_slots) = (Pace::new(args.options.rate, source.key_count()?), source.partitions()?);
     let exporter = Exporter { source, destination, pace: &pace, batcher: Batcher::default() };
