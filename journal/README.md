@@ -197,6 +197,9 @@ Read these first, in order.
 | [recorded-check-of-0.5.0](recorded-check-of-0.5.0.md) | The same for stopped and wrong clocks, zones, one copy, buckets, delays and users, and on the release |
 | [outside-testing-of-the-core](outside-testing-of-the-core.md) | What a recorded load found in 0.5.0 with TLS, relays and bad links, and its leads |
 | [outside-testing-of-the-tools](outside-testing-of-the-tools.md) | The same for backups, imports, exports and repairs |
+| [attack-on-archive](attack-on-archive.md) | What an attempt to break the fixes of the archive and the standby found, and its leads |
+| [attack-on-bridges](attack-on-bridges.md) | The same for bridges, watches and messages |
+| [attack-on-late-writes](attack-on-late-writes.md) | The same for writes that were given up |
 | [outside-testing-of-the-clients](outside-testing-of-the-clients.md) | The same for queues, scripts, users and limits |
 | [checks-of-changed-tests](checks-of-changed-tests.md) | Whether each changed test is as strict as before |
 | [outside-check](outside-check.md) | Checking the promises with no code in common, and each run's results |

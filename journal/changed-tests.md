@@ -298,3 +298,30 @@ That model read these as they came.
 | The guard `loss_forgets_receipt` (B540) | As strict, as judged by a model. It now writes another key before the owner's replies are withheld, since a channel's first write needs a round trip (S290). The faults and the final check are unchanged. In one run each, the last release applied the increment twice, and the fixed build once. The repeated write is no longer its channel's first, which B540 does not depend on. |
 
 Another model read that one's own changes to `loads/feeds.py`, `loads/storm.py`, `loads/record` and `skewed_clock.c`. They add options, and are as strict without them.
+
+## After 0.5.0
+
+Each was judged from its diff by someone who had not made the change. Most asserted a rule that a fix has replaced.
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| Scans that look for the lister, and three guards | Every node now lists for a nameless client (B924) | As strict for a known library. A nameless one is no longer promised each key once. |
+| A scan for one hash tag | It asserted B923 | Stricter about misses. Its bound on repeats went with the promise. |
+| A full pool takes deadlines | Twenty keys again, with B690 as an expected failure | **Looser:** a lasting `OOM` from the seventh key passes. It has since been made to fail if three pools in a row take under eight, and that form was not judged. |
+| A node that slept through a raise | It asserted B986 | Stricter about `migrate`. No sleeper now wakes as an owner. |
+| B1121's guard | It allowed the extra increment after any error | Mended to need `UNKNOWN` |
+| A round that was begun; a break that outlasts the archive | They asserted B913 and B1048 | Each lost a path, and has it again. No test sees a delayed standby end its wait for a copy. |
+| Four tests of hang-ups after a silence, a stall or a flush | They asserted refusals by age | As strict for safety. The half-closed pipelines pass if one try runs whole, so they cannot see B1133. |
+| A write behind a slow command | The same | **Looser:** nothing shows that the later write passed the earlier one. |
+| A half-close on a quiet channel | A channel's first half-closed write is now refused | **Looser,** with the promise |
+| Earlier fronts | A field changed | Slightly looser: it no longer sends an old front's time. |
+| Sabotages `S20.age`, `S20.later`, `S22.young`, `S291`, `S292` | Their rules have gone | The scenes stay. Nothing now breaks "a new channel is silent" alone. |
+| Sabotage `S156` | Its rule changed | It is caught by a harsher drill, and the plain one need not notice. |
+| The planner's helper `report` | M52 moves nothing between workers with time to spare | **Looser:** a worker that is short of processor is now always 100% busy there. |
+| The drills of clocks, history, bridges and a gateway's search | New scenes | Stricter. The woken owner itself answers in only half the seeds. |
+
+Two outside scripts disagree with the fixes. B921's needs an open write never to land, which its own words do not ask, and a second reader agreed that the outcome is right.
+B979's `--drill` needs a plain `--overwrite` to wipe a promoted cluster, which now takes `--demote` first.
+
+**Promises that were narrowed.** Scans repeat keys for more clients (P93). A write that got `UNKNOWN` is ordered only before later commands on its keys, listings and messages, as P38 said and P36 did not.
+A half-closed write is refused wherever its order is unknown. A pool of two hosts has no bridges.

@@ -2,6 +2,16 @@
 
 This is the state of each bug from B190 on. Older ones have their files here too, and the open ones among them are in [the known issues](../../docs/known-issues.md).
 B200 to B297 come from outside testing of 65813d0e, and B500 to B529 from that of 513b6629. B350 to B368 come from independent testing of the work after it, and B390 on from more such testing, from attempts to break the fixes, or from CI.
+B900 to B998 come from outside testing of 0.5.0. Later testing found these:
+
+| Part | Build | Finds | Of those, caused by a fix |
+|---|---|---|---|
+| The core, by a recorded load | 0.5.0 | 8: B1000 to B1007 | |
+| Clients and connectors | 0.5.0 | 8: B1020 to B1027 | |
+| The operator's tools | 0.5.0 | 12: B1040 to B1051 | |
+| The archive, rewinds and promotions | The first fixes | 11: B1110 to B1119, B1081 | B1110, B1113 in part, B1114, B1116, B1118, B1081 |
+| Bridges, watches and messages | The first fixes | 5: B1120 to B1124 | B1124 |
+| Writes that were given up | The first fixes | 6: B1130 to B1135 | B1130 to B1132, B1134 |
 
 ## Open
 
